@@ -80,6 +80,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [A vault of three stores](three-stores.md)
 - [Growing a vault from one store to three](growing-a-vault.md)
 - [Shipping only what the vault lacks, and clearing up after a failed snapshot](resuming-uploads.md)
+- [Sending only the parts of a snapshot that have changed](reusing-parts.md)
 - [Comparing only what a store may lack](narrow-catch-ups.md)
 - [Rows and answers in the vault](vault-files.md)
 - [The vault, checked on real processes](vault-check.md)

@@ -21,7 +21,7 @@ Rule 3 is the only new deletion. It must never delete a part of a snapshot that 
 
 - L may replace the record, and neither that record nor L's own draft or upload has the snapshot.
 - Two listings show the same highest part, and L has led for 10 seconds between them. At most 250 ms are counted between two of its turns, so a pause does not count.
-- After the second listing, its highest part is a full one. A snapshot ends with a short part, so this one is unfinished, and no record has named it yet.
+- After the second listing, its highest part is marked as an inner one, or is as large as 0.6.0 made only those. So the snapshot is unfinished, and no record has named it yet.
 
 Only the snapshot's own writer W could still finish it, and name it.
 

@@ -31,7 +31,11 @@ type checks struct {
 
 // lacksFiles reports whether the record that the vault has is of no use.
 func (l *leader) lacksFiles() bool {
-	return l.spoiled != nil && l.known != nil && l.known.GetSnapshot().GetId() == l.spoiled.Id
+	return l.known != nil && l.isSpoiled(l.known.GetSnapshot())
+}
+
+func (c *checks) isSpoiled(snapshot *Snapshot) bool {
+	return c.spoiled != nil && snapshot != nil && (snapshot.Id == c.spoiled.Id || snapshot.Base == c.spoiled.Id)
 }
 
 // checkFiles starts a check if one is due.
@@ -71,7 +75,7 @@ func filesOf(files Files, r Reading) (names []string, isReported bool, _ error) 
 	if err != nil {
 		return nil, false, err
 	}
-	if names, err = partsAmong(listed, r.Group, r.Snapshot); err != nil {
+	if names, err = partsAmong(files, listed, r.Group, r.Snapshot); err != nil {
 		return nil, false, err
 	}
 	chunks, err := chunksOf(files, r)
@@ -79,13 +83,15 @@ func filesOf(files Files, r Reading) (names []string, isReported bool, _ error) 
 }
 
 // partsAmong returns the names of a snapshot's parts, if a listing has them all.
-func partsAmong(listed []string, group Group, snapshot *Snapshot) (names []string, _ error) {
-	for part := range snapshot.Parts {
-		name := group.partName(snapshot, part)
+func partsAmong(files Files, listed []string, group Group, snapshot *Snapshot) ([]string, error) {
+	names, err := partsOf(files, group, snapshot)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
 		if _, isListed := slices.BinarySearch(listed, name); !isListed {
 			return nil, fmt.Errorf("%w: %s", ErrLacksFiles, name)
 		}
-		names = append(names, name)
 	}
 	return names, nil
 }

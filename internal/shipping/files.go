@@ -52,10 +52,12 @@ func indexIn(label string) (index uint64, ok bool) {
 	return index, err == nil
 }
 
+var errMissing = errors.New("it is missing")
+
 func fetch(files Files, name string, message proto.Message) error {
 	data, tag, err := files.Get(name)
 	if err == nil && tag == "" {
-		err = errors.New("it is missing")
+		err = errMissing
 	}
 	if err == nil {
 		err = proto.Unmarshal(data, message)
@@ -64,6 +66,31 @@ func fetch(files Files, name string, message proto.Message) error {
 		return fmt.Errorf("reading %s from the vault: %w", name, err)
 	}
 	return nil
+}
+
+// listOf returns a snapshot's list of its inner parts. One from release 0.6.0 has none.
+func listOf(files Files, group Group, snapshot *Snapshot) ([]*ListedPart, error) {
+	last := new(Part)
+	err := fetch(files, group.partName(snapshot, snapshot.Parts-1), last)
+	if errors.Is(err, errMissing) {
+		err = fmt.Errorf("%w: %w", ErrLacksFiles, err)
+	}
+	return last.List, err
+}
+
+// partsOf returns the names of all the files of a snapshot.
+func partsOf(files Files, group Group, snapshot *Snapshot) (names []string, err error) {
+	if snapshot.Base == 0 {
+		for part := range snapshot.Parts {
+			names = append(names, group.partName(snapshot, part))
+		}
+		return names, nil
+	}
+	list, err := listOf(files, group, snapshot)
+	for _, part := range list {
+		names = append(names, group.snapshotFolder()+part.Name)
+	}
+	return append(names, group.partName(snapshot, snapshot.Parts-1)), err
 }
 
 // chunksOf lists, in order, chunks that lead from a record's snapshot to its tail. The first may start
@@ -95,13 +122,19 @@ func chunksOf(files Files, r Reading) (chunks []string, err error) {
 }
 
 // trim deletes what a snapshot replaces, once a record has named it. No later record, of any epoch,
-// names an earlier snapshot. So even a leader that has since been fenced deletes nothing that is needed.
+// names an earlier snapshot, or reuses a part that this one lacks. So even a leader that has since been fenced deletes nothing that is needed.
 func trim(files Files, group Group, snapshot *Snapshot) error {
+	kept, err := partsOf(files, group, snapshot)
+	if err != nil {
+		return err
+	}
+	slices.Sort(kept)
 	deleteBefore := func(folder string, limit uint64) error {
 		names, err := files.List(folder)
 		return errors.Join(err, deleteAll(files, slices.DeleteFunc(names, func(name string) bool {
 			index, ok := indexIn(strings.TrimPrefix(name, folder))
-			return !ok || index >= limit
+			_, isKept := slices.BinarySearch(kept, name)
+			return !ok || index >= limit || isKept
 		})))
 	}
 	return errors.Join(deleteBefore(group.snapshotFolder(), snapshot.At.Index), deleteBefore(group.chunkFolder(), snapshot.At.Index+1))

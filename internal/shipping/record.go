@@ -12,8 +12,8 @@ import (
 	"ration/internal/format"
 )
 
-// Format numbers the layout of a group's files in the vault.
-const Format = 1
+// Format numbers the layout of a group's files in the vault. A record has format 1 unless its snapshot has a base.
+const Format = 2
 
 // ErrDamaged is matched by the error of a Get whose file is not what was written.
 var ErrDamaged = errors.New("the file is damaged")
@@ -65,7 +65,9 @@ func Read(files Files, group Group) (Reading, error) {
 // replace swaps a record for the one that was read. After any error it reads the record again,
 // since the swap may have landed all the same.
 func (r Reading) replace(files Files, next *Record, nonce uint64) (Reading, error) {
-	next.Format, next.Nonce = Format, nonce
+	if next.Format, next.Nonce = 1, nonce; next.Snapshot.GetBase() != 0 {
+		next.Format = Format
+	}
 	tag, err := files.Swap(r.Group.recordName(), r.tag, encode(next))
 	if err == nil {
 		return Reading{next, r.Group, tag}, nil

@@ -92,9 +92,13 @@ func Replay[M Machine](files Files, r Reading, store kv.Store, open func(kv.Stor
 	if err != nil {
 		return machine, err
 	}
-	for number := range r.Snapshot.Parts {
+	parts, err := partsOf(files, r.Group, r.Snapshot)
+	if err != nil {
+		return machine, err
+	}
+	for _, name := range parts {
 		part := new(Part)
-		if err := fetch(files, r.Group.partName(r.Snapshot, number), part); err != nil {
+		if err := fetch(files, name, part); err != nil {
 			return machine, err
 		}
 		for i, key := range part.Keys {

@@ -52,6 +52,11 @@ type Watcher interface {
 	LacksVault() bool
 }
 
+// An Upgrader is an Env that knows when every node can read a record of format 2.
+type Upgrader interface {
+	IsUpgraded() bool
+}
+
 // Sizes are in bytes. Tests make them small, so that short runs use every kind of file.
 type Sizes struct {
 	Tail   int // of entries in the record, before they are moved to a chunk

@@ -198,6 +198,7 @@ type member struct {
 	index                uint64
 	status               Status
 	starting, lacksVault bool
+	isBesideOld          bool
 }
 
 func (w *world) lead(store kv.Memory, index uint64) *member {
@@ -219,6 +220,7 @@ func (m *member) copy() *member {
 func (m *member) HasVault() bool       { return true }
 func (m *member) Starting() bool       { return m.starting }
 func (m *member) LacksVault() bool     { return m.lacksVault }
+func (m *member) IsUpgraded() bool     { return !m.isBesideOld }
 func (m *member) Wake()                {}
 func (m *member) Random() uint64       { return m.random.Uint64() }
 func (m *member) Report(status Status) { m.status = status }
@@ -353,9 +355,9 @@ func TestOldFilesAreDeleted(t *testing.T) {
 		}
 	}
 	_, record := m.settle().replay()
-	chunks, err := chunksOf(m.files, record)
+	named, _, err := filesOf(m.files, record)
 	m.must(err)
-	if needed := 1 + len(chunks) + int(record.Snapshot.Parts); len(m.files.content) != needed || record.Snapshot.At.Index < 500 {
+	if needed := 1 + len(named); len(m.files.content) != needed || record.Snapshot.At.Index < 500 {
 		t.Errorf("the vault has %d files and needs %d, with a snapshot at %d", len(m.files.content), needed, record.Snapshot.At.Index)
 	}
 }

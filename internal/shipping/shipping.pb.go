@@ -505,12 +505,16 @@ func (x *Chunk) GetEntries() []*Entry {
 
 // Snapshot names the files that hold a machine's state.
 type Snapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	At            *Position              `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
-	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
-	Parts         uint32                 `protobuf:"varint,3,opt,name=parts,proto3" json:"parts,omitempty"`
-	Bytes         uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	UnixMillis    int64                  `protobuf:"varint,5,opt,name=unix_millis,json=unixMillis,proto3" json:"unix_millis,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	At    *Position              `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	Id    uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The number of its own files.
+	Parts uint32 `protobuf:"varint,3,opt,name=parts,proto3" json:"parts,omitempty"`
+	// The size of all its parts, also of those that it reuses.
+	Bytes      uint64 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	UnixMillis int64  `protobuf:"varint,5,opt,name=unix_millis,json=unixMillis,proto3" json:"unix_millis,omitempty"`
+	// The ID of the snapshot whose parts it reuses, or 0. Only a record of format 2 has one.
+	Base          uint64 `protobuf:"fixed64,6,opt,name=base,proto3" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,11 +584,22 @@ func (x *Snapshot) GetUnixMillis() int64 {
 	return 0
 }
 
+func (x *Snapshot) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
 // Part is one file of a snapshot.
 type Part struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	Values        [][]byte               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Keys   [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Values [][]byte               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	// Set on all but a snapshot's last. Releases up to 0.6.0 made just those as large as a file may be.
+	IsInner bool `protobuf:"varint,3,opt,name=is_inner,json=isInner,proto3" json:"is_inner,omitempty"`
+	// The last part lists the inner ones, in the order of their keys.
+	List          []*ListedPart `protobuf:"bytes,4,rep,name=list,proto3" json:"list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,6 +648,82 @@ func (x *Part) GetValues() [][]byte {
 	return nil
 }
 
+func (x *Part) GetIsInner() bool {
+	if x != nil {
+		return x.IsInner
+	}
+	return false
+}
+
+func (x *Part) GetList() []*ListedPart {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+// ListedPart names a file of a snapshot, which an earlier snapshot may have written.
+type ListedPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its name within the group's folder of snapshots.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	LastKey       []byte `protobuf:"bytes,2,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	Sha256        []byte `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedPart) Reset() {
+	*x = ListedPart{}
+	mi := &file_internal_shipping_shipping_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedPart) ProtoMessage() {}
+
+func (x *ListedPart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shipping_shipping_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedPart.ProtoReflect.Descriptor instead.
+func (*ListedPart) Descriptor() ([]byte, []int) {
+	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListedPart) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ListedPart) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
+	}
+	return nil
+}
+
+func (x *ListedPart) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
 // Note is a Raft entry by which a leader tells its followers of a record.
 type Note struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -648,7 +739,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_internal_shipping_shipping_proto_msgTypes[7]
+	mi := &file_internal_shipping_shipping_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +751,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shipping_shipping_proto_msgTypes[7]
+	mi := &file_internal_shipping_shipping_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +764,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{7}
+	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Note) GetSerial() uint64 {
@@ -720,7 +811,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_shipping_shipping_proto_msgTypes[8]
+	mi := &file_internal_shipping_shipping_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +823,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shipping_shipping_proto_msgTypes[8]
+	mi := &file_internal_shipping_shipping_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +836,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{8}
+	return file_internal_shipping_shipping_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Progress) GetEpoch() uint64 {
@@ -816,17 +907,25 @@ const file_internal_shipping_shipping_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x06R\x05epoch\"9\n" +
 	"\x05Chunk\x120\n" +
-	"\aentries\x18\x01 \x03(\v2\x16.ration.shipping.EntryR\aentries\"\x92\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x16.ration.shipping.EntryR\aentries\"\xa6\x01\n" +
 	"\bSnapshot\x12)\n" +
 	"\x02at\x18\x01 \x01(\v2\x19.ration.shipping.PositionR\x02at\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05parts\x18\x03 \x01(\rR\x05parts\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x1f\n" +
 	"\vunix_millis\x18\x05 \x01(\x03R\n" +
-	"unixMillis\"2\n" +
+	"unixMillis\x12\x12\n" +
+	"\x04base\x18\x06 \x01(\x06R\x04base\"~\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06values\x18\x02 \x03(\fR\x06values\"{\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\x12\x19\n" +
+	"\bis_inner\x18\x03 \x01(\bR\aisInner\x12/\n" +
+	"\x04list\x18\x04 \x03(\v2\x1b.ration.shipping.ListedPartR\x04list\"S\n" +
+	"\n" +
+	"ListedPart\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\blast_key\x18\x02 \x01(\fR\alastKey\x12\x16\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"{\n" +
 	"\x04Note\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12-\n" +
 	"\x04head\x18\x02 \x01(\v2\x19.ration.shipping.PositionR\x04head\x12\x14\n" +
@@ -857,18 +956,19 @@ func file_internal_shipping_shipping_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_shipping_shipping_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_shipping_shipping_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_shipping_shipping_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_shipping_shipping_proto_goTypes = []any{
-	(Stage)(0),       // 0: ration.shipping.Stage
-	(*Record)(nil),   // 1: ration.shipping.Record
-	(*Undo)(nil),     // 2: ration.shipping.Undo
-	(*Position)(nil), // 3: ration.shipping.Position
-	(*Entry)(nil),    // 4: ration.shipping.Entry
-	(*Chunk)(nil),    // 5: ration.shipping.Chunk
-	(*Snapshot)(nil), // 6: ration.shipping.Snapshot
-	(*Part)(nil),     // 7: ration.shipping.Part
-	(*Note)(nil),     // 8: ration.shipping.Note
-	(*Progress)(nil), // 9: ration.shipping.Progress
+	(Stage)(0),         // 0: ration.shipping.Stage
+	(*Record)(nil),     // 1: ration.shipping.Record
+	(*Undo)(nil),       // 2: ration.shipping.Undo
+	(*Position)(nil),   // 3: ration.shipping.Position
+	(*Entry)(nil),      // 4: ration.shipping.Entry
+	(*Chunk)(nil),      // 5: ration.shipping.Chunk
+	(*Snapshot)(nil),   // 6: ration.shipping.Snapshot
+	(*Part)(nil),       // 7: ration.shipping.Part
+	(*ListedPart)(nil), // 8: ration.shipping.ListedPart
+	(*Note)(nil),       // 9: ration.shipping.Note
+	(*Progress)(nil),   // 10: ration.shipping.Progress
 }
 var file_internal_shipping_shipping_proto_depIdxs = []int32{
 	0,  // 0: ration.shipping.Record.stage:type_name -> ration.shipping.Stage
@@ -881,14 +981,15 @@ var file_internal_shipping_shipping_proto_depIdxs = []int32{
 	0,  // 7: ration.shipping.Undo.stage:type_name -> ration.shipping.Stage
 	4,  // 8: ration.shipping.Chunk.entries:type_name -> ration.shipping.Entry
 	3,  // 9: ration.shipping.Snapshot.at:type_name -> ration.shipping.Position
-	3,  // 10: ration.shipping.Note.head:type_name -> ration.shipping.Position
-	3,  // 11: ration.shipping.Progress.applied:type_name -> ration.shipping.Position
-	8,  // 12: ration.shipping.Progress.noted:type_name -> ration.shipping.Note
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 10: ration.shipping.Part.list:type_name -> ration.shipping.ListedPart
+	3,  // 11: ration.shipping.Note.head:type_name -> ration.shipping.Position
+	3,  // 12: ration.shipping.Progress.applied:type_name -> ration.shipping.Position
+	9,  // 13: ration.shipping.Progress.noted:type_name -> ration.shipping.Note
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_shipping_shipping_proto_init() }
@@ -902,7 +1003,7 @@ func file_internal_shipping_shipping_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shipping_shipping_proto_rawDesc), len(file_internal_shipping_shipping_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

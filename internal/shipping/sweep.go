@@ -29,14 +29,14 @@ func (l *leader) sweep() {
 	if l.isSwept && !l.failed || !l.isFree(l.sweeping) || l.strays != nil && l.led-l.listedAt < sweepPatience {
 		return
 	}
-	own := []string{l.Group.stemOf(l.known.GetSnapshot())}
+	var own []string
 	if l.draft != nil {
 		own = append(own, l.Group.stemOf(l.draft.snapshot))
 	}
 	if l.sending != nil {
 		own = append(own, l.Group.stemOf(l.sending.snapshot))
 	}
-	earlier, epoch, isSwept := l.strays, l.history.Epoch, true
+	earlier, record, epoch, isSwept := l.strays, *l.known, l.history.Epoch, true
 	var strays map[string][]int
 	l.start(&l.sweeping, func(files Files) error {
 		names, err := files.List(l.Group.snapshotFolder())
@@ -44,7 +44,7 @@ func (l *leader) sweep() {
 		for _, stem := range slices.Sorted(maps.Keys(strays)) {
 			switch {
 			case err != nil:
-			case slices.Contains(own, stem):
+			case slices.Contains(own, stem) || record.mayNeed(stem):
 				delete(strays, stem)
 			case len(earlier[stem]) > 0 && slices.Max(earlier[stem]) == slices.Max(strays[stem]):
 				err = l.deleteIfAbandoned(files, epoch, stem, strays[stem])
@@ -54,6 +54,12 @@ func (l *leader) sweep() {
 		}
 		return err
 	}, func() { l.strays, l.listedAt, l.isSwept = strays, l.led, isSwept })
+}
+
+// mayNeed reports whether some parts are of a record's snapshot, or of an older one. Only trimming knows which of those are reused.
+func (r Reading) mayNeed(stem string) bool {
+	index, _ := indexIn(strings.TrimPrefix(stem, r.Group.snapshotFolder()))
+	return stem == r.Group.stemOf(r.GetSnapshot()) || index < r.GetSnapshot().GetAt().GetIndex()
 }
 
 func partsByStem(names []string) map[string][]int {
@@ -73,23 +79,20 @@ func partsByStem(names []string) map[string][]int {
 // deleteIfAbandoned deletes the highest part last, since only that one shows that a snapshot is unfinished.
 func (c *Config) deleteIfAbandoned(files Files, epoch uint64, stem string, numbers []int) error {
 	record, err := Read(files, c.Group)
-	if err != nil || record.GetEpoch() > epoch || c.Group.stemOf(record.GetSnapshot()) == stem {
+	if err != nil || record.GetEpoch() > epoch || record.mayNeed(stem) {
 		return err
 	}
 	var names []string
 	for _, number := range numbers {
 		names = append(names, stem+strconv.Itoa(number))
 	}
-	highest, size := new(Part), 0
+	highest := new(Part)
 	if err := fetch(files, names[len(names)-1], highest); errors.Is(err, ErrDamaged) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	for i, key := range highest.Keys {
-		size += len(key) + len(highest.Values[i])
-	}
-	if size < c.Sizes.File {
+	if !highest.IsInner && highest.sizeBytes() < c.Sizes.File {
 		return nil
 	}
 	return deleteAll(files, names)

@@ -16,7 +16,13 @@ type draft struct {
 
 func (l *leader) isDraftReady() bool {
 	d := l.draft
-	return d != nil && d.snapshot != nil && d.tail.bytes <= l.Sizes.File && d.tail.end().is(l.history.Applied)
+	return d != nil && d.snapshot != nil && d.tail.bytes <= l.Sizes.File && d.tail.end().is(l.history.Applied) && d.mayReplace(l.known.Record)
+}
+
+// mayReplace is false if the draft reuses parts that a leader may have trimmed once it had seen a record.
+func (d *draft) mayReplace(record *Record) bool {
+	named := record.GetSnapshot().GetId()
+	return d.snapshot.GetBase() == 0 || named == d.snapshot.Base || named == d.snapshot.Id
 }
 
 // uploads is a leader's work on the files beside the record. No reply waits for it, but for a first snapshot.
@@ -62,6 +68,9 @@ func (l *leader) adoptFiles(record *Record) {
 	if record.GetStage() == Stage_STAGE_WANTED && l.shipped != nil {
 		l.draft, l.shipped = nil, nil // the draft's files were lost with the record
 	}
+	if l.draft != nil && !l.draft.mayReplace(record) {
+		l.draft = nil
+	}
 	if record.GetHead() == nil || l.draft != nil && l.draft.from >= record.Snapshot.At.Index {
 		return
 	}
@@ -106,14 +115,20 @@ func (l *leader) upload(sinceLastTurn time.Duration) {
 
 // lacksSnapshot reports whether the draft has none that a restore could use.
 func (l *leader) lacksSnapshot() bool {
-	return l.draft == nil || l.draft.snapshot == nil || l.spoiled != nil && l.draft.snapshot.Id == l.spoiled.Id
+	return l.draft == nil || l.draft.snapshot == nil || l.isSpoiled(l.draft.snapshot)
 }
 
 // needsSnapshot lets the chunks grow as large as the state, so snapshots at most double what is uploaded.
 func (l *leader) needsSnapshot() bool {
 	d := l.draft
-	return l.lacksSnapshot() || l.led >= l.restsUntil && (d.chunkBytes > max(uint64(l.Sizes.Log), d.snapshot.Bytes) ||
-		!d.snapshot.At.is(l.history.Applied) && l.passed(maxSnapshotAge, time.UnixMilli(d.snapshot.UnixMillis)))
+	switch {
+	case l.lacksSnapshot():
+		return true
+	case l.led < l.restsUntil || d.snapshot.Id != l.known.GetSnapshot().GetId():
+		return false
+	}
+	return d.chunkBytes > max(uint64(l.Sizes.Log), d.snapshot.Bytes) ||
+		!d.snapshot.At.is(l.history.Applied) && l.passed(maxSnapshotAge, time.UnixMilli(d.snapshot.UnixMillis))
 }
 
 // seal moves the start of the tail to a chunk.

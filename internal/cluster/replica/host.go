@@ -88,6 +88,8 @@ type Config struct {
 	HasVault func() bool
 	// LacksVault is as in core.Config.
 	LacksVault func() bool
+	// IsUpgraded, if set, is that of a shipping.Upgrader.
+	IsUpgraded func() bool
 
 	Transport *transport.Transport
 	Machine   MachineFactory

@@ -48,6 +48,11 @@ func (e *shippingEnv) LacksVault() bool {
 	return lacks != nil && lacks()
 }
 
+func (e *shippingEnv) IsUpgraded() bool {
+	isUpgraded := e.session.host.config.IsUpgraded
+	return isUpgraded != nil && isUpgraded()
+}
+
 func (e *shippingEnv) Do(work func(shipping.Files), done func()) {
 	e.session.tasks.Go(func() {
 		work(e.session.host.config.Vault(e.session.ctx))

@@ -131,6 +131,7 @@ type shippingEnv struct {
 }
 
 func (e shippingEnv) HasVault() bool { return e.latest().Vault != nil }
+func (shippingEnv) IsUpgraded() bool { return true }
 func (e shippingEnv) Wake()          { e.replicas.AskForTurn(e.group) }
 func (e shippingEnv) Random() uint64 { return e.drawID() }
 

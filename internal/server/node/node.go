@@ -219,7 +219,8 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 		Epoch:    func(group replica.GroupID) shipping.Epoch { return n.catalog.View().EpochOf(group) },
 		Vault:    func(ctx context.Context) shipping.Files { return groupFiles{ctx, n} },
 		HasVault: n.vault.Named, LacksVault: n.vault.cannotShip,
-		Transport: n.transport, Machine: n.machine, Salvage: n.salvage, Report: n.reportExposure, Logger: n.logger,
+		IsUpgraded: func() bool { return n.catalog.View().Allows(catalog.Release070) },
+		Transport:  n.transport, Machine: n.machine, Salvage: n.salvage, Report: n.reportExposure, Logger: n.logger,
 	})
 	n.survey = &health.Survey{Transport: n.transport, Catalog: n.catalog, Host: n.host, Addresses: n.peers}
 	n.frozen = &repair.FrozenWatch{Survey: n.survey}

@@ -112,9 +112,12 @@ func (s logScrub) read(ctx context.Context, from string, mostBytes int64) (read 
 		if err != nil && !errors.Is(err, shipping.ErrDamaged) {
 			return read, err
 		}
-		// The group's leader sees to a record that is lost. And if the snapshot has been replaced, all files are from this round.
-		if record.GetHead() == nil || done > 0 && record.Snapshot.Id != snapshot {
+		// The group's leader sees to a record that is lost. And if the snapshot has been replaced, all files are from this round, unless it has a base.
+		isReplaced := done > 0 && record.GetSnapshot().GetId() != snapshot
+		if record.GetHead() == nil || isReplaced && record.Snapshot.Base == 0 {
 			continue
+		} else if isReplaced {
+			done = 0
 		}
 		for sizeBytes, err := range shipping.ReadFiles(files, record, done) {
 			if errors.Is(err, shipping.ErrLacksFiles) {
