@@ -23,7 +23,7 @@ const settledFile = "vault.settled"
 const aliveFile = "vault.alive"
 
 const (
-	aliveInterval = time.Minute
+	aliveInterval = 10 * time.Second
 	// A writer of which nothing is known counts as having died within unknownDeath. The scrub finds what it left earlier.
 	unknownDeath = 24 * time.Hour
 )
