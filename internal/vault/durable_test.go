@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"strings"
 	"testing"
 	"testing/fstest"
 
@@ -52,6 +53,11 @@ func (r testRoot) FS() fs.FS {
 		}
 	}
 	return files
+}
+
+func (r testRoot) readFolder(name, prefix string) ([]fs.DirEntry, error) {
+	entries, err := fs.ReadDir(r.FS(), name)
+	return slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return !strings.HasPrefix(entry.Name(), prefix) }), err
 }
 
 func folderOn(disk vfs.FS) *folder {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"iter"
 	"math/rand/v2"
@@ -267,7 +266,7 @@ type folderWalk struct {
 	left   []string // with the next one last; a folder's name ends with a slash
 }
 
-// pageNames is how many names a walk finds, or reads from a folder, at a time.
+// pageNames is how many names a walk finds at a time.
 const pageNames = 1000
 
 func (w *folderWalk) nextPage(ctx context.Context, root openRoot) (names []string, err error) {
@@ -295,30 +294,24 @@ func (w *folderWalk) nextPage(ctx context.Context, root openRoot) (names []strin
 
 // enter adds what a folder has under the prefix to what is left.
 func (w *folderWalk) enter(root openRoot, folder string) error {
-	file, err := root.FS().Open(folder)
-	if err != nil {
-		return err
+	start := ""
+	if folder == path.Dir(w.prefix) {
+		_, start = path.Split(w.prefix)
 	}
-	defer file.Close()
+	entries, err := root.readFolder(folder, start)
 	var found []string
-	for reader, isFolder := file.(fs.ReadDirFile); isFolder && err == nil; {
-		var entries []fs.DirEntry
-		entries, err = reader.ReadDir(pageNames)
-		for _, entry := range entries {
-			switch name := path.Join(folder, entry.Name()); {
-			case !strings.HasPrefix(name, w.prefix), name == draftsFolder && w.prefix != Drafts, name == "lost+found":
-			case entry.IsDir():
-				found = append(found, name+"/")
-			default:
-				found = append(found, name)
-			}
+	for _, entry := range entries {
+		switch name := path.Join(folder, entry.Name()); {
+		case name == draftsFolder && w.prefix != Drafts, name == "lost+found":
+		case entry.IsDir():
+			found = append(found, name+"/")
+		default:
+			found = append(found, name)
 		}
 	}
 	slices.Sort(found)
 	slices.Reverse(found)
-	if w.left = append(w.left, found...); err == io.EOF {
-		return nil
-	}
+	w.left = append(w.left, found...)
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strings"
 	"syscall"
 )
 
@@ -19,6 +20,8 @@ type openRoot interface {
 
 	createFile(name string) (newFile, error)
 	createFolder(name string) error
+	// readFolder returns the entries whose names have a prefix.
+	readFolder(name, prefix string) ([]fs.DirEntry, error)
 	// syncFolder makes the names in a folder durable.
 	syncFolder(name string) error
 }
@@ -50,6 +53,38 @@ func (root diskRoot) createFolder(name string) error {
 		root.share(name)
 	}
 	return err
+}
+
+// readFolder examines only the entries that it returns, since a year of answers puts a million in one folder.
+func (root diskRoot) readFolder(name, prefix string) (entries []fs.DirEntry, _ error) {
+	folder, err := root.OpenRoot(name)
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
+	listing, err := folder.Open(".")
+	if err != nil {
+		return nil, err
+	}
+	defer listing.Close()
+	for {
+		names, err := listing.Readdirnames(pageNames)
+		if err == io.EOF {
+			return entries, nil
+		} else if err != nil {
+			return nil, err
+		}
+		for _, each := range names {
+			if !strings.HasPrefix(each, prefix) {
+				continue
+			}
+			if info, err := folder.Lstat(each); err == nil {
+				entries = append(entries, fs.FileInfoToDirEntry(info))
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
+			}
+		}
+	}
 }
 
 func (root diskRoot) syncFolder(name string) error {
