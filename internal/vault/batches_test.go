@@ -86,7 +86,8 @@ func (v *oldVault) count(store *Memory, operation Operation, prefix string) {
 	}
 	if operation == Get {
 		v.reads.Add(1)
-	} else if operation == List {
+	}
+	if operation == List {
 		count := 0
 		for name := range store.files {
 			if strings.HasPrefix(name, prefix) {

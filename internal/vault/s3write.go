@@ -39,7 +39,7 @@ func (t s3Transport) RoundTrip(request *http.Request) (reply *http.Response, err
 		return t.tryOnce(request)
 	}
 	err = repeat(request.Context(), patientTries, func() error {
-		reply, err = t.tryOnce(request)
+		reply, err = t.tryOnce(request) //nolint:bodyclose // the caller does, unless it is closed here
 		if err == nil && (reply.StatusCode >= http.StatusInternalServerError || reply.StatusCode == http.StatusTooManyRequests) {
 			err = errors.Join(errors.New("a page of a listing failed with "+reply.Status), reply.Body.Close())
 		}
