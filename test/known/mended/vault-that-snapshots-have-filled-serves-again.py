@@ -53,6 +53,6 @@ drill = cluster.cli("vault", "drill", "--config", cluster.dir / "config/node1", 
 lab.verdict(
     answered and drill.returncode == 0,
     f"the bucket went from {full >> 20} to {history_vault.size(bucket) >> 20} MB; after {waited:.0f} s a job "
-    f"was {'answered' if answered else f'not answered: {reason}'}, and the drill said {drill.stdout[-100:]!r} "
-    f"{drill.stderr[-200:]!r}",
+    f"was {'answered' if answered else f'not answered: {reason}'}, and the drill said "
+    f"{(drill.stdout + drill.stderr)[-200:]!r}",
 )

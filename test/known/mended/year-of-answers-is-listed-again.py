@@ -1,6 +1,6 @@
-"""A vault of three stores has a year of answers, at 30,000 jobs a day, and its third store fails one call in a
-hundred. That store returns from ten seconds away, and then a node crashes. Neither may have the stores list
-their old answers, which takes 11,000 pages each. Those answers are only names here, and are never read.
+"""A vault of three stores has a year of answers, at 30,000 jobs a day, and its third store fails one call in
+a hundred. That store returns from ten seconds away, and then a node crashes. Neither may have the stores
+list their old answers, which takes 11,000 pages each. Those answers are only names here, and are never read.
 
 The control's vault has no old answers.
 """
