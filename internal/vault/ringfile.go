@@ -55,6 +55,9 @@ func (v *Vault) readRing(ctx context.Context) (stored Ring, tag Tag, err error) 
 	return stored, tag, err
 }
 
+// KeepReady spares a write that comes soon its look at the ring, if it is called more than twice in each LeaseTime.
+func (v *Vault) KeepReady(ctx context.Context) { _ = v.knowsRing.Keep(ctx, v.lookAtRing) }
+
 // lookAtRing tells a node that is cut off from the catalog of a new key.
 func (v *Vault) lookAtRing(ctx context.Context) error {
 	stored, _, err := v.readRing(ctx)

@@ -298,6 +298,16 @@ func (n *node) checkVault(ctx context.Context) {
 	}
 }
 
+// keepVaultReady saves a job that comes after a quiet spell one round trip to the vault.
+func (n *node) keepVaultReady(ctx context.Context) {
+	shipsJobs := func(group shipping.Status) bool { return group.Leading && group.Group != shipping.Group(catalog.Group) }
+	if !n.vault.Unreached() && slices.ContainsFunc(n.host.Shipping(), shipsJobs) {
+		if opened := n.vault.current(); opened.err == nil {
+			opened.vault.KeepReady(ctx)
+		}
+	}
+}
+
 // checkVaultWrites finds a vault that is read-only or full, which passes checkVault. It writes only from
 // when one of this node's groups fails to ship, until a write succeeds.
 func (n *node) checkVaultWrites(ctx context.Context) {

@@ -46,6 +46,7 @@ func (n *node) tendVault(ctx context.Context) {
 	}
 	loops.Go(func() { repair.Repeat(ctx, recoveryInterval, func() { n.obeyRebuildOrders(ctx) }) })
 	loops.Go(func() { n.findDetours(ctx) })
+	loops.Go(func() { repair.Repeat(ctx, vault.LeaseTime/4, func() { n.keepVaultReady(ctx) }) })
 	stores := &storeTender{link: n.vault, view: n.catalog.View, leadsCatalog: n.survey.LeadsCatalog, self: n.transport.Self(), logger: n.logger}
 	stores.backfill = func(ctx context.Context) error { return n.catalog.StartBackfill(ctx, catalog.ClusterActor) }
 	loops.Go(func() { repair.Repeat(ctx, repair.ChoreInterval, func() { stores.publish(ctx) }) })
