@@ -29,6 +29,7 @@ type s3Store struct {
 	encryption encrypt.ServerSide // nil if no header is sent
 	// written has the Tag that this store's last Swap gave each file, by name.
 	written sync.Map
+	hedger  hedger
 	// keepsVersions says that the last write got a version's ID, and saidVersioned that this store has written versionedName.
 	keepsVersions, saidVersioned atomic.Bool
 	hasHidden                    *atomic.Bool // the transport's
@@ -102,29 +103,42 @@ func knownToExist(ctx context.Context) context.Context {
 // that round trip if old came from its own last Swap: Ration never deletes a file that another
 // process swaps, and Vault.Check notices a bucket that somebody has emptied.
 func (s *s3Store) Swap(ctx context.Context, name string, old Tag, data []byte) (tag Tag, err error) {
-	var options minio.PutObjectOptions
-	if old == Absent {
-		options.SetMatchETagExcept("*")
-	} else {
-		options.SetMatchETag(string(old))
-		if !s.written.CompareAndDelete(name, old) && ctx.Value(existsKey{}) == nil {
-			_, _, err = s.Get(ctx, name) // the reply to a HEAD would not tell a missing file from a missing bucket
-		}
+	followsOwn := old != Absent && s.written.CompareAndDelete(name, old)
+	if old != Absent && !followsOwn && ctx.Value(existsKey{}) == nil {
+		_, _, err = s.Get(ctx, name) // the reply to a HEAD would not tell a missing file from a missing bucket
 	}
-	if err == nil {
-		err = errConflict
-		for tries := 0; tries < conflictTries && errors.Is(err, errConflict); tries++ {
-			tag, err = s.put(ctx, name, data, options)
-		}
-	}
-	if errors.Is(err, ErrNotFound) {
+	write := func(ctx context.Context) (Tag, error) { return s.putIf(ctx, name, old, data) }
+	switch {
+	case errors.Is(err, ErrNotFound):
 		err = ErrChanged
+	case err != nil:
+	case followsOwn && len(data) <= wholeWriteBytes && !strings.HasPrefix(name, probesFolder):
+		tag, err = s.hedger.swap(ctx, write)
+	default:
+		tag, err = write(ctx)
 	}
 	if err != nil {
 		return Absent, err
 	}
 	s.written.Store(name, tag)
 	return tag, nil
+}
+
+func (s *s3Store) putIf(ctx context.Context, name string, old Tag, data []byte) (tag Tag, err error) {
+	var options minio.PutObjectOptions
+	if old == Absent {
+		options.SetMatchETagExcept("*")
+	} else {
+		options.SetMatchETag(string(old))
+	}
+	err = errConflict
+	for tries := 0; tries < conflictTries && errors.Is(err, errConflict); tries++ {
+		tag, err = s.put(ctx, name, data, options)
+	}
+	if errors.Is(err, ErrNotFound) {
+		err = ErrChanged
+	}
+	return tag, err
 }
 
 // Get believes a content that the vault did not write only if a listing agrees.
