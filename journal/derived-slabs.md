@@ -51,6 +51,18 @@ After an erasure, the lanes of the erased could be emptied in place of a whole b
 - **With loads that replace, the replay twice found a day's spend above its sum.** Such loads fold the counters of slices, which the replay didn't model. [It now does, and agrees](trial-of-projects-and-upkeep.md).
 - **The slowest plain scan after five erasures of 30 million rows took 2.0 s,** now that [a checkpoint can overtake it](waiting-for-a-tick.md#the-argument).
 
+## Shorter builds, which overlap
+
+A job in a stream of loads waited for two builds, each with 0.4 s of ticks and 1.3 s of allowance. Two changes shorten that.
+
+**Held jobs go on 250 ms before the allowance of the build ahead of them can end.** They are then charged, and their own build waits for its ticks while the other still spins.
+
+1. That moment is the start of the allowance, plus the allowance, less a constant. The start follows the touching of pages, and the allowance follows from the shape and from earlier overruns. So it follows from no row of this build, and shows less than the build's end did.
+2. The later build's ticks hide the applying of loads as before, and its allowance begins only when it has its seats.
+3. Jobs that come later are held behind that later build. So at most two are under way, but for jobs whose charges a load falls between, as before.
+
+**A derivation has half the work, and half the allowance.** The margin between the two is no less than before, so point 4 above stands as it is. Whether a build derives, and how many segments it reads, are public.
+
 ## What stands in the way of 2 s
 
 These are twelve loads on one busy node, with scans on all four cores. A build takes 0.3 to 0.5 s for its ticks, 0.02 to 0.6 s to touch its pages, and 1.35 s for an allowance of 0.9, since jobs share the cores.
