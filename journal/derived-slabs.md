@@ -61,7 +61,7 @@ A job in a stream of loads waited for two builds, each with 0.4 s of ticks and 1
 2. The later build's ticks hide the applying of loads as before, and its allowance begins only when it has its seats.
 3. Jobs that come later are held behind that later build. So at most two are under way, but for jobs whose charges a load falls between, as before.
 
-**A derivation has half the work, and half the allowance.** The margin between the two is no less than before, so point 4 above stands as it is. Whether a build derives, and how many segments it reads, are public.
+**A derivation has three fifths of the work, and two thirds of the allowance.** The margin between the two is no less than before, so point 4 above stands as it is. Whether a build derives, and how many segments it reads, are public.
 
 ## What stands in the way of 2 s
 

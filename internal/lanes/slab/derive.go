@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"sort"
 
 	"ration/internal/lanes/circuit"
 	"ration/internal/lanes/shape"
@@ -46,18 +45,19 @@ func (b *Builder) findKept(patients int) error {
 	e.laneOf, e.kept = make([]uint32, patients), make([]slots, patients*tables)
 	return atOnce((len(e.Seats)+circuit.Lanes-1)/circuit.Lanes, 2*b.Cores, func(slab int) error {
 		return b.Do(func(proceed func() bool) error {
-			for lane, patient := range lanesOf(e.Seats, slab, slab+1) {
-				for table, days := range e.KeptDays {
-					if patient == nobody || days == 0 {
+			for table, days := range e.KeptDays {
+				if days == 0 {
+					continue
+				}
+				planes := e.Slabs[slab].Planes
+				kept := keptSlots(planes[b.Layout.Real(table).Position], planes[b.Layout.Day(table).Position], days, proceed)
+				for lane, patient := range lanesOf(e.Seats, slab, slab+1) {
+					if patient == nobody || kept[lane].count() == 0 {
 						continue
-					}
-					planes := e.Slabs[slab].Planes
-					kept := keptSlots(planes[b.Layout.Real(table).Position], planes[b.Layout.Day(table).Position], lane, days)
-					if kept.count() > 0 && int(patient) >= patients {
+					} else if int(patient) >= patients {
 						return errMiscounted
-					} else if kept.count() > 0 {
-						e.laneOf[patient], e.kept[int(patient)*tables+table] = uint32(slab*circuit.Lanes+lane), kept
 					}
+					e.laneOf[patient], e.kept[int(patient)*tables+table] = uint32(slab*circuit.Lanes+lane), kept[lane]
 				}
 				if !proceed() {
 					return ErrStopped
@@ -68,12 +68,46 @@ func (b *Builder) findKept(patients int) error {
 	})
 }
 
-func keptSlots(isReal, days circuit.Plane, lane, keptDays int) slots {
-	first, end := sort.Search(isReal.Rows, func(row int) bool { return isReal.Get(lane, row) == 1 }), isReal.Rows
-	for end > first && days.Get(lane, end-1) >= uint64(keptDays) {
-		end--
+// keptSlots returns each lane's slots that have a row of the layout's first days.
+func keptSlots(isReal, days circuit.Plane, keptDays int, proceed func() bool) (kept [circuit.Lanes]slots) {
+	for lane := range kept {
+		kept[lane] = slots{int32(isReal.Rows), int32(isReal.Rows)}
 	}
-	return slots{int32(first), int32(end)}
+	var above circuit.Vector
+	for row := range paced(isReal.Rows, proceed) {
+		for word, lanes := range isReal.At(row, 0) {
+			for first := lanes &^ above[word]; first != 0; first &= first - 1 {
+				kept[64*word+bits.TrailingZeros64(first)].first = int32(row)
+			}
+			above[word] = lanes
+		}
+	}
+	// A lane's later rows come last, so the search ends at the first row that has none in any lane.
+	for row, isFound := isReal.Rows-1, true; row >= 0 && isFound && proceed(); row-- {
+		isFound = false
+		for word, lanes := range isReal.At(row, 0) {
+			for later := lanes & atLeast(days, row, word, keptDays); later != 0; later &= later - 1 {
+				kept[64*word+bits.TrailingZeros64(later)].end, isFound = int32(row), true
+			}
+		}
+	}
+	return kept
+}
+
+// atLeast returns the lanes of one word of a row whose number is at least another.
+func atLeast(plane circuit.Plane, row, word, number int) uint64 {
+	if number>>plane.Bits != 0 {
+		return 0
+	}
+	lanes := uint64(math.MaxUint64)
+	for bit := range plane.Bits {
+		if number>>bit&1 == 1 {
+			lanes &= plane.At(row, bit)[word]
+		} else {
+			lanes |= plane.At(row, bit)[word]
+		}
+	}
+	return lanes
 }
 
 // reseat returns the patient of each lane, or nobody. Patients stay where they were if they still fit, unless a taller one needs the lane.
@@ -183,13 +217,19 @@ func (d *derivation) lay(patients []uint32, proceed func() bool) error {
 	height, found := len(d.isReal), map[route]int{}
 	clear(d.isReal)
 	d.isAdded = make([]circuit.Vector, height)
+	// These reads miss the cache. In a short loop of their own, many of them overlap.
+	var keptOf [circuit.Lanes]slots
+	var earlierLanes [circuit.Lanes]uint32
 	for lane, patient := range patients {
-		word, bit := lane/64, uint64(1)<<(lane%64)
-		var kept slots
 		if patient != nobody {
-			if kept, d.added[lane] = d.kept[int(patient)*len(d.KeptDays)+d.rows.table], d.rows.sorted(patient); !d.rows.keepsLimits(d.added[lane]) {
-				return errPastLimits
-			}
+			keptOf[lane], earlierLanes[lane], d.added[lane] = d.kept[int(patient)*len(d.KeptDays)+d.rows.table], d.laneOf[patient], d.rows.of(patient)
+		}
+	}
+	last := -1 // the shift of the lane before, which is mostly this one's too
+	for lane, patient := range patients {
+		word, bit, kept := lane/64, uint64(1)<<(lane%64), keptOf[lane]
+		if len(d.added[lane]) > 0 && !d.rows.keepsLimits(d.rows.sorted(patient)) {
+			return errPastLimits
 		}
 		end := height - len(d.added[lane])/d.rows.width
 		first := end - kept.count()
@@ -199,19 +239,22 @@ func (d *derivation) lay(patients []uint32, proceed func() bool) error {
 		if first < height {
 			d.isReal[first][word] |= bit
 		}
-		if !proceed() {
+		if (lane%64 == 0 || end < height) && !proceed() {
 			return ErrStopped
 		}
 		if first == end {
 			d.keepsNone[word] |= bit
 			continue
 		}
-		from := int(d.laneOf[patient])
+		from := int(earlierLanes[lane])
 		r := route{from / circuit.Lanes, from % circuit.Lanes / 64, word, (lane - from) & 63, int(kept.end) - end}
-		if _, isKnown := found[r]; !isKnown {
-			found[r], d.shifts = len(d.shifts), append(d.shifts, shift{route: r, first: first})
+		if last < 0 || d.shifts[last].route != r {
+			var isKnown bool
+			if last, isKnown = found[r]; !isKnown {
+				last, found[r], d.shifts = len(d.shifts), len(d.shifts), append(d.shifts, shift{route: r, first: first})
+			}
 		}
-		s := &d.shifts[found[r]]
+		s := &d.shifts[last]
 		s.lanes, s.first, s.end = s.lanes|bit, min(s.first, first), max(s.end, end)
 	}
 	spreadDown(d.isReal)

@@ -12,9 +12,11 @@ import (
 // Set bits slow a processor a little, so zeros would show how many slots are empty.
 type filler struct {
 	stream cipher.Stream
-	buffer [64 * circuit.VectorBytes]byte
+	buffer [len(zeros)]byte
 	unused []byte // the end of buffer
 }
+
+var zeros [64 * circuit.VectorBytes]byte
 
 // newFiller returns the stream of one step in filling one table of one slab.
 func newFiller(seed [32]byte, table, slab, step int) *filler {
@@ -28,8 +30,7 @@ func newFiller(seed [32]byte, table, slab, step int) *filler {
 // take returns random bytes, which stay as they are until the next call.
 func (f *filler) take(count int) []byte {
 	if len(f.unused) < count {
-		clear(f.buffer[:])
-		f.stream.XORKeyStream(f.buffer[:], f.buffer[:])
+		f.stream.XORKeyStream(f.buffer[:], zeros[:])
 		f.unused = f.buffer[:]
 	}
 	taken := f.unused[:count]

@@ -55,20 +55,18 @@ var (
 func newPackedRows(l *Layout, table int, counts Counts, patients []uint32, words []uint64, proceed func() bool) (*packedRows, error) {
 	p := &packedRows{layout: l, table: table, starts: make([]uint32, counts.Patients()+1)}
 	p.fields, p.width = l.fields(table)
-	rows := 0
+	rows, isWanted := 0, make([]uint64, counts.Patients()/64+1) // which stays in the cache, as the counts would not
 	for lane := range paced(len(patients), proceed) {
-		patient := patients[lane]
-		if patient == nobody {
-			continue
+		if patient := patients[lane]; patient != nobody {
+			isWanted[patient/64] |= 1 << (patient % 64)
 		}
-		p.starts[patient+1] = uint32(counts.Of(int(patient))[table])
-		rows += counts.Of(int(patient))[table]
+	}
+	for patient := range paced(counts.Patients(), proceed) {
+		rows += counts.rows[patient*counts.tables+table] * int(isWanted[patient/64]>>(patient%64)&1)
+		p.starts[patient+1] = uint32(rows)
 	}
 	if rows*p.width > len(words) || rows >= leftOut {
 		return nil, errors.New("there is no memory for its rows")
-	}
-	for patient := range paced(counts.Patients(), proceed) {
-		p.starts[patient+1] += p.starts[patient]
 	}
 	p.words = words[:rows*p.width]
 	return p, nil
@@ -180,9 +178,14 @@ func (d *dealer) deal(patients []uint32) error {
 	return nil
 }
 
+// of returns a patient's rows.
+func (p *packedRows) of(patient uint32) []uint64 {
+	return p.words[int(p.starts[patient])*p.width : int(p.starts[patient+1])*p.width]
+}
+
 // sorted returns a patient's rows, after sorting those of each day.
 func (p *packedRows) sorted(patient uint32) []uint64 {
-	rows, width, dayShift := p.words[int(p.starts[patient])*p.width:int(p.starts[patient+1])*p.width], p.width, p.fields[0].shift
+	rows, width, dayShift := p.of(patient), p.width, p.fields[0].shift
 	for first := 0; first < len(rows); {
 		end := first + width
 		for end < len(rows) && (rows[first]^rows[end])>>dayShift == 0 {

@@ -17,12 +17,12 @@ const (
 	allowedPerSegment = time.Millisecond
 	// For each slot in each pass, if there are four times as many patients as have their counts in a core's cache.
 	allowedPerMiss, cachedPatients = 100 * time.Nanosecond, 1 << 19
-	// For each of the bucket's patient numbers, in each pass. The seats can't divide this.
-	allowedPerPatient = 40 * time.Nanosecond
-	// For each lane of each table.
-	allowedPerLane = 500 * time.Nanosecond
+	// For each of the bucket's patient numbers, in each pass. The seats can't divide this. A derivation with one source needs less.
+	allowedPerPatient, allowedPerKeptPatient = 40 * time.Nanosecond, 25 * time.Nanosecond
+	// For each lane of each table, and of one that is derived.
+	allowedPerLane, allowedPerKeptLane = 500 * time.Nanosecond, 300 * time.Nanosecond
 	// For each vector of a table that is derived. Its segments that are read count rereadWeight times.
-	allowedPerDerived = 160 * time.Nanosecond
+	allowedPerDerived = 80 * time.Nanosecond
 	rereadWeight      = 2
 	// For each vector that goes to a file.
 	allowedPerWritten = 100 * time.Nanosecond
@@ -31,19 +31,21 @@ const (
 // allowance returns each seat's. It follows from the shape, the layout, the numbers of segments that are kept and read, and the
 // bound on the patients' numbers.
 func (b *site) allowance(seats, words int) time.Duration {
-	divided, undivided := time.Duration(0), leastAllowance
+	divided, undivided, perPatient := time.Duration(0), leastAllowance, allowedPerPatient
+	if b.base != nil && b.sources(seats) == 1 {
+		perPatient = allowedPerKeptPatient
+	}
 	for table, declared := range b.Layout.Tables {
 		passes, read := len(slab.Passes(b.Layout, b.Shape, table, words)), len(b.Segments[table])-b.kept[table]
 		all, slots := b.slots(table)
-		for _, tier := range b.Shape {
-			divided += time.Duration(tier.Slabs*circuit.Lanes) * allowedPerLane
-		}
+		perLane := allowedPerLane
 		if b.kept[table] > 0 {
+			perLane = allowedPerKeptLane
 			for _, place := range b.Layout.Places(table) {
 				divided += time.Duration(all/circuit.Lanes*place.Bits) * allowedPerDerived
 			}
 		}
-		divided += time.Duration(slots*b.Layout.RowWords(table)) * allowedPerWord
+		divided += time.Duration(len(b.set.heights)*circuit.Lanes)*perLane + time.Duration(slots*b.Layout.RowWords(table))*allowedPerWord
 		decoding := time.Duration(slots*passes*(1+len(declared.Columns)))*allowedPerValue + time.Duration((1+passes)*read)*allowedPerSegment
 		if b.Patients > cachedPatients {
 			decoding += time.Duration(slots*passes) * allowedPerMiss * time.Duration(min(b.Patients, 4*cachedPatients)-cachedPatients) / (3 * cachedPatients)
@@ -51,7 +53,7 @@ func (b *site) allowance(seats, words int) time.Duration {
 		if read > 0 { // one seat decodes a whole segment
 			undivided += decoding * time.Duration((read+seats-1)/seats) / time.Duration(read)
 		}
-		undivided += time.Duration((1+passes)*b.Patients) * allowedPerPatient
+		undivided += time.Duration((1+passes)*b.Patients) * perPatient
 	}
 	if b.set.file != nil {
 		divided += time.Duration(b.set.sizeBytes()/circuit.VectorBytes) * allowedPerWritten

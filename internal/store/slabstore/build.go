@@ -30,6 +30,8 @@ const (
 	// Seats take turns with the tables that would need a larger buffer than this.
 	mostBufferBytes = 128 << 20
 	wordBytes       = 8
+	// The next build may begin so long before an allowance can end, since it first waits for ticks.
+	overlap = 250 * time.Millisecond
 )
 
 // Rows are what a set is built from. All but the segments' contents must be public or paid for.
@@ -77,7 +79,7 @@ type site struct {
 }
 
 // build makes a set, and shows it at the end of its allowance.
-func (s *Store) build(order Order) error {
+func (s *Store) build(order Order, nearsEnd func()) error {
 	rows, end, err := order.Open(s.ctx)
 	if err != nil {
 		return err
@@ -101,7 +103,7 @@ func (s *Store) build(order Order) error {
 	if err = s.makeRoom(b); err != nil {
 		err = fmt.Errorf("%w: %w", errNoRoom, err)
 	} else {
-		allowances, err = b.run(seats, words)
+		allowances, err = b.run(seats, words, nearsEnd)
 	}
 	s.mutex.Lock()
 	if err != nil {
@@ -138,7 +140,7 @@ func (s *Store) makeRoom(b *site) error {
 }
 
 // run does a build's work on so many seats, and returns the allowances that it took.
-func (b *site) run(seats, words int) (allowances int, _ error) {
+func (b *site) run(seats, words int, nearsEnd func()) (allowances int, _ error) {
 	s := b.store
 	working, release, err := s.config.Memory.Take(words * wordBytes)
 	if err != nil {
@@ -171,6 +173,7 @@ func (b *site) run(seats, words int) (allowances int, _ error) {
 		s.mutex.Lock()
 		b.crew.Allowance = b.allowance(seats, words) * time.Duration(s.slack[b.kind()].factor())
 		s.mutex.Unlock()
+		defer time.AfterFunc(b.crew.Allowance-overlap, nearsEnd).Stop()
 	}
 	err = b.crew.Run(s.ctx, func() error { return b.fill(unsafe.Slice((*uint64)(unsafe.Pointer(unsafe.SliceData(working))), words)) })
 	return b.crew.Allowances(), err
@@ -204,8 +207,9 @@ func touch(ctx context.Context, crew *scanning.Crew, fresh [][]byte) error {
 func (b *site) fill(words []uint64) error {
 	builder := slab.Builder{Layout: b.Layout, Shape: b.Shape, Cores: b.crew.Seats, Do: b.crew.Do, Place: b.place, Earlier: b.earlier(), Words: words}
 	_, _ = rand.Read(builder.Seed[:]) // it never fails
-	for part := range b.crew.Seats {
-		builder.Sources = append(builder.Sources, source{b, part})
+	parts := b.sources(b.crew.Seats)
+	for part := range parts {
+		builder.Sources = append(builder.Sources, source{b, part, parts})
 	}
 	counts, err := builder.Count()
 	if err != nil {
@@ -215,6 +219,15 @@ func (b *site) fill(words []uint64) error {
 	err = builder.Build(counts)
 	b.set.seats = builder.Seats
 	return err
+}
+
+// sources returns how many seats can read segments at once. Each needs its own counts of every patient's rows.
+func (b *site) sources(seats int) int {
+	most := 1
+	for table, segments := range b.Segments {
+		most = max(most, len(segments)-b.kept[table])
+	}
+	return min(seats, most)
 }
 
 // place has one table of one slab filled, where it will stay or else for the file.
@@ -264,7 +277,7 @@ func (b *site) place(table, index int, fill slab.Fill) error {
 // A source is one seat's part of each table's segments. It reads them without a seat, and decodes them on one.
 type source struct {
 	*site
-	part int
+	part, parts int
 }
 
 func (s source) Patients() int { return s.Rows.Patients + s.MorePatients }
@@ -283,7 +296,7 @@ func (s source) Batches(table int, use func(slab.Batch) error) error {
 
 func (s source) decode(table int, withColumns bool, use func(slab.Batch) error) error {
 	all := s.Segments[table][s.kept[table]:]
-	for i, end := startOfPart(all, s.part, s.crew.Seats), startOfPart(all, s.part+1, s.crew.Seats); i < end; i++ {
+	for i, end := startOfPart(all, s.part, s.parts), startOfPart(all, s.part+1, s.parts); i < end; i++ {
 		if withColumns && s.unreadable[&all[i]] { // which no longer changes
 			continue
 		}

@@ -130,6 +130,8 @@ type Store struct {
 }
 
 type build struct {
+	// nearing ends at a moment that follows from no row, or else with the build.
+	nearing context.Context
 	ended   chan struct{}
 	endedAt time.Time // is zero before that
 	err     error
@@ -254,14 +256,14 @@ func (s *Store) underWay(need Need) *build {
 	return nil
 }
 
-// IsBehind reports whether a need would take a further build, while one of its bucket is under way.
+// IsBehind reports whether a need would take a further build, while one of its bucket is under way and far from its end.
 func (s *Store) IsBehind(need Need) bool { return s.buildAhead(need) != nil }
 
-// AwaitBuild returns at once unless a need IsBehind. Otherwise it returns when one of that bucket's builds has ended, or the context has.
+// AwaitBuild returns at once unless a need IsBehind. Otherwise it returns when that build nears its end, or the context has ended.
 func (s *Store) AwaitBuild(ctx context.Context, need Need) {
 	if ahead := s.buildAhead(need); ahead != nil {
 		select {
-		case <-ahead.ended:
+		case <-ahead.nearing.Done():
 		case <-ctx.Done():
 		}
 	}
@@ -273,7 +275,12 @@ func (s *Store) buildAhead(need Need) *build {
 	if s.find(need) != nil || s.underWay(need) != nil {
 		return nil
 	}
-	return s.anyUnderWay(need.Bucket)
+	for state, b := range s.builds {
+		if state.Bucket == need.Bucket && state.Trial == 0 && b.nearing.Err() == nil {
+			return b
+		}
+	}
+	return nil
 }
 
 // Fails reports whether the node has no set that meets a need, and that bucket's builds keep failing.
@@ -317,12 +324,14 @@ func (s *Store) start(order Order) *build {
 	if s.ctx.Err() != nil {
 		return &build{endedAt: time.Now(), err: s.ctx.Err()}
 	}
-	b := &build{ended: make(chan struct{})}
+	nearing, nearsEnd := context.WithCancel(context.Background())
+	b := &build{nearing: nearing, ended: make(chan struct{})}
 	s.builds[order.State] = b
 	s.status.Building++
 	s.background.Go(func() {
+		defer nearsEnd()
 		defer close(b.ended)
-		err := bug.Contained(func() error { return s.build(order) })()
+		err := bug.Contained(func() error { return s.build(order, nearsEnd) })()
 		if err != nil && s.ctx.Err() == nil {
 			s.config.Logger.Warn("cannot build slabs", "dataset", order.Dataset, "error", err)
 		}
