@@ -43,7 +43,8 @@ func (c Claim) Whole() Claim {
 // Cheaper returns the claim at a lower cost. It keeps what is neither sliced nor wide, if the cost has room for that.
 func (c Claim) Cheaper(cost privacy.Rho) Claim {
 	if c.IsWide() {
-		c.Cost, c.Wide.Cost = cost, max(1, c.Wide.Cost-(c.Cost-cost))
+		const timeParts = 8 // a far cheaper job pays less for its time too
+		c.Cost, c.Wide.Cost = cost, max(1, c.Wide.Cost-(c.Cost-cost), min(c.Wide.Cost, cost-cost/timeParts))
 		return c
 	}
 	if c.Cost, c.Sliced.Cost = cost, c.Sliced.Cost-(c.Cost-cost); c.Sliced.Cost <= 0 {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"ration/internal/day"
@@ -82,6 +83,27 @@ func (s *Statement) Reads(dataset *schema.Dataset) (reads []TableDays, err error
 		}
 	}
 	return reads, nil
+}
+
+// WrittenReads is Reads, but an end is open if it follows only from a column's declared bounds, as that of day < born + 365 * 65 does.
+// It finds those by binding the statement again, with all bounds centuries wider.
+func (s *Statement) WrittenReads(dataset *schema.Dataset) ([]TableDays, error) {
+	const years = 400
+	loose, unbound := *dataset, *s
+	loose.Tables, unbound.bound = nil, nil
+	for _, table := range dataset.Tables {
+		own := *table
+		own.Columns = slices.Clone(table.Columns)
+		for i := range own.Columns {
+			if c := &own.Columns[i]; c.Type == schema.Date {
+				c.Min, c.Max = max(c.Min-365*years, int64(expr.FirstDay)), min(c.Max+365*years, int64(expr.LastDay))
+			} else if c.Type == schema.Integer && c.Size() < math.MaxInt32 { // such as a year of birth
+				c.Min, c.Max = c.Min-years, c.Max+years
+			}
+		}
+		loose.Tables = append(loose.Tables, &own)
+	}
+	return unbound.Reads(&loose)
 }
 
 // allowedDays tells reads, unless that is nil, of each table that a program reads.

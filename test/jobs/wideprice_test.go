@@ -103,6 +103,23 @@ func TestAWideJobThatANeighbourBlocksIsOfferedWhatRuns(t *testing.T) {
 	}
 }
 
+// The room that is left is less than the refused job would pay for its time alone.
+func TestAWideJobThatIsFarTooDearIsOfferedMostOfWhatFits(t *testing.T) {
+	cluster, days := startWithShare(t)
+	submit(t, cluster.Admin, "fills", count(day.Range{First: days.Last, Last: days.Last}, "0.009999"), http.StatusOK)
+	request := countPatients(days, "0.009")
+	clustertest.Await(t, func() error { // a busy node may make only a part of the offer in time
+		_, refusal := refusalWithOffer(t, cluster.Admin, request)
+		if refusal.Offer.Rho == 0 {
+			return fmt.Errorf("the offer is %+v", refusal.Offer)
+		}
+		if quote := quoteOf(t, cluster.Admin, countPatients(days, json.Number(refusal.Offer.Rho.String()))); !quote.RunsNow || quote.Cost < privacy.One/1_000_000/100*70 {
+			t.Errorf("the offer %+v has the quote %+v", refusal.Offer, quote)
+		}
+		return nil
+	})
+}
+
 func TestAWaitingJobKeepsItsTermsThroughLoadsAndUpdates(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{Shards: 2})
 	visits := synth.Schema()

@@ -84,12 +84,23 @@ func loadedDays(dataset *catalog.Dataset, statement *query.Statement, request ap
 	if err != nil { // only an earlier release accepts it
 		return nil
 	}
-	written := reads
+	later := reads
 	if len(reads) > 1 && readsClock(request) {
-		written = readsYearsLater(dataset, statement, request)
+		later = readsYearsLater(dataset, statement, request)
 	}
+	cut, kept := cutRange(dataset, reads, reads, later)
+	if kept != nil && *kept != cut { // which is rare, so few statements are bound again
+		if written, err := statement.WrittenReads(dataset.Schema); err == nil && len(written) == len(reads) {
+			_, kept = cutRange(dataset, reads, written, later)
+		}
+	}
+	return kept
+}
+
+// cutRange returns where the tables run out, and that range with the days that are named. An end names none if it is open in written, or is not in later.
+func cutRange(dataset *catalog.Dataset, reads, written, later []query.TableDays) (cut day.Range, kept *day.Range) {
 	cut, named, hasDays := day.Range{First: expr.FirstDay, Last: expr.LastDay}, day.Range{First: expr.LastDay, Last: expr.FirstDay}, false
-	for _, read := range reads {
+	for i, read := range reads {
 		table := dataset.Schema.Tables[read.Table]
 		runs := dataset.TableDays(read.Table, day.Range{First: max(expr.FirstDay, dataset.UnretiredDays().First), Last: dataset.Newest})
 		if table.IsUndated() || len(runs) == 0 {
@@ -102,20 +113,20 @@ func loadedDays(dataset *catalog.Dataset, statement *query.Statement, request ap
 		if read.Days.Last > last {
 			cut.Last = min(cut.Last, last)
 		}
-		if table.HasEvents() && !query.IsOpenEnd(read.Days.First) {
+		if table.HasEvents() && !query.IsOpenEnd(written[i].Days.First) {
 			named.First = min(named.First, max(read.Days.First, first))
 		}
 		isSame := func(other query.TableDays) bool {
 			return other.Table == read.Table && other.Days.Last == read.Days.Last
 		}
-		if !query.IsOpenEnd(read.Days.Last) && slices.ContainsFunc(written, isSame) {
+		if !query.IsOpenEnd(written[i].Days.Last) && slices.ContainsFunc(later, isSame) {
 			named.Last = max(named.Last, min(read.Days.Last, last))
 		}
 	}
 	if !hasDays {
-		return nil
+		return cut, nil
 	}
-	return &day.Range{First: min(cut.First, named.First), Last: max(cut.Last, named.Last)}
+	return cut, &day.Range{First: min(cut.First, named.First), Last: max(cut.Last, named.Last)}
 }
 
 // readsYearsLater returns what a statement would read on a later date. An end that is the same there does not follow the clock.

@@ -125,3 +125,39 @@ tables:
 		}
 	}
 }
+
+func TestAnEndThatFollowsFromAColumnsBoundsIsOpen(t *testing.T) {
+	f := newFixture(t, 1, immediate())
+	declared, err := schema.ParseDataset([]byte(`
+name: clinic
+cap: {rho: 1000}
+unit: {column: patient, days_per_year: 24}
+tables:
+  labs: {day: {column: day}, rows_per_day: 1}
+  visits:
+    day: {column: day}
+    rows_per_day: 1
+    columns: {born: {type: date, min: 1940-01-01, max: 1969-12-31}, year_of_birth: {type: integer, min: 1940, max: 1969}}
+`))
+	f.must(err)
+	_, err = f.catalog.CreateDataset(t.Context(), "admin", declared, immediate())
+	f.must(err)
+	labs := day.Range{First: loaded.First + 2, Last: 5}
+	f.loadDays(tableLoad{table: 0, id: 11}, labs)
+	f.loadTable(tableLoad{table: 1, id: 12})
+	for test, want := range map[string]day.Range{
+		"day < born + 365 * 65":                                          labs,
+		"day BETWEEN born + 365 * 18 AND born + 365 * 65":                labs,
+		"EXTRACT(year FROM day) - year_of_birth BETWEEN 18 AND 64":       labs,
+		"day < born + 365 * 65 AND day <= '" + day.Day(9).String() + "'": {First: labs.First, Last: 9}, // which is then refused
+		"day < born + 365 * 65 AND day <= '2100-01-01'":                  {First: labs.First, Last: loaded.Last},
+	} {
+		request := onDay(10)
+		request.SQL = "SELECT COUNT(*) FROM clinic.visits WHERE " + test + " AND patient IN (SELECT patient FROM clinic.labs)"
+		statement, err := parse(request, nil)
+		f.must(err)
+		if got := loadedDays(f.catalog.View().Dataset("clinic"), statement, request); *got != want {
+			t.Errorf("%s reads %v, and not %v", test, got, want)
+		}
+	}
+}
