@@ -23,3 +23,15 @@ Nothing rests on there being one dispatcher. If nodes disagree, each dispatcher 
 3. **The choice follows from paid times.** Its inputs are when scans were sent, when their replies came, and the counts and slowness of [the earlier argument](scan-routing.md#few-jobs-each-of-them-long). A reply leaves after its scan's delay. The count in it covers each other scan until after that one's delay.
 4. **No row is read before the charge,** since a question to a holder starts no scan, and nothing else is sent earlier than it was.
 5. **Every holder returns the same exact result.** The dispatcher passes its bytes on, and their number follows from the query.
+
+## A cold holder passes the scan on
+
+On 200 machines at 50 jobs a second, 5% to 15% of the plain scans that had their core to themselves still waited, mostly for 40 to 100 ms. A job has 40 scans, so most plain jobs met such a one.
+Each holder [waits out an allowance](waiting-for-cold-work.md) the first time that it needs a column, though a partner may have that in memory.
+
+**The rule.** A holder that finds a long scan cold turns it away, and does the cold work by itself, so that it is warm for the next. The dispatcher tries another. The third holder that it tries waits as before.
+
+1. **The holder has read no row.** What is cold is found before the first, and a scan that has built a running total is not turned away. So the next holder may use the same jitter.
+2. **That it is cold is public,** by the first point of that argument. The reply leaves where the wait would have begun.
+3. **The work keeps its allowance,** and its columns count as warm only after that. A node does such work for two scans at once, and keeps the place until the allowance has ended. A third is turned away with none.
+4. Only a charged job causes the work, as before.
