@@ -29,7 +29,7 @@ Nothing rests on there being one dispatcher. If nodes disagree, each dispatcher 
 On 200 machines at 50 jobs a second, 5% to 15% of the plain scans that had their core to themselves still waited, mostly for 40 to 100 ms. A job has 40 scans, so most plain jobs met such a one.
 Each holder [waits out an allowance](waiting-for-cold-work.md) the first time that it needs a column, though a partner may have that in memory.
 
-**The rule.** A holder that finds a long scan cold turns it away, and does the cold work by itself, so that it is warm for the next. The dispatcher tries another. The third holder that it tries waits as before.
+**The rule.** A holder that finds a long scan cold turns it away, and does the cold work by itself, so that it is warm for the next. The dispatcher chooses again, and counts a cold holder as having 1.5 more scans. One that is chosen twice, or after two cold ones, waits as before.
 
 1. **The holder has read no row.** What is cold is found before the first, and a scan that has built a running total is not turned away. So the next holder may use the same jitter.
 2. **That it is cold is public,** by the first point of that argument. The reply leaves where the wait would have begun.

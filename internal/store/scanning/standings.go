@@ -19,6 +19,8 @@ const (
 	// A holder that is spared, or slow, counts as having this many more scans for each core. So it gets none while another is idle.
 	// Spared nodes are not spread evenly over the groups, so a group may have only one or two others.
 	sparedScans = 0.75
+	// One that is cold for the scan, or is spared while another is cold, counts as having this many more.
+	coldScans   = 1.5
 	unreadyCost = 1e9
 )
 
@@ -49,6 +51,7 @@ type holder struct {
 // Candidates are the holders that could take one scan.
 type Candidates struct {
 	Nodes  []transport.NodeID
+	Cold   []transport.NodeID // those that would wait for its columns
 	Spared func(transport.NodeID) bool
 	Ask    func(transport.NodeID) Standing // runs on a goroutine of its own
 }
@@ -63,10 +66,10 @@ func (s *Standings) Pick(ctx context.Context, c Candidates) (_ transport.NodeID,
 		holders[i] = s.holder(node)
 	}
 	for now := time.Now(); ; { // which stands still, so that no answer grows old while another is awaited
-		best, rivals := compare(holders, c.Spared, now)
+		best, rivals := c.compare(holders, now)
 		patience := time.Duration(math.MaxInt64)
 		if best != nil && !best.IsUnready {
-			if patience = answerPatience; best.queue(now) == 0 && !c.Spared(best.node) {
+			if patience = answerPatience; best.queue(now) == 0 && !c.Spared(best.node) && len(c.Cold) == 0 {
 				patience = patienceBesideIdle
 			}
 		}
@@ -87,12 +90,16 @@ func (s *Standings) Pick(ctx context.Context, c Candidates) (_ transport.NodeID,
 //
 // A scan shares a core with those that it finds, so it waits for each of them, and each waits for it.
 // A holder whose speed is unknown counts as the slowest, so that it draws no more than its share.
-func compare(holders []*holder, isSpared func(transport.NodeID) bool, now time.Time) (best *holder, rivals []*holder) {
+func (c Candidates) compare(holders []*holder, now time.Time) (best *holder, rivals []*holder) {
 	slowest := slices.MaxFunc(holders, func(a, b *holder) int { return cmp.Compare(a.Slowness, b.Slowness) }).Slowness
 	cost := func(h *holder) float64 {
 		scans := float64(h.queue(now))
-		if isSpared(h.node) {
+		isSpared := c.Spared(h.node)
+		if isSpared {
 			scans += sparedScans
+		}
+		if slices.Contains(c.Cold, h.node) || isSpared && len(c.Cold) > 0 {
+			scans += coldScans
 		}
 		if h.isKnown(now) && h.IsUnready {
 			scans += unreadyCost

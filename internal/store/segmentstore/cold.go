@@ -13,6 +13,7 @@ import (
 	"ration/internal/bug"
 	"ration/internal/segment"
 	"ration/internal/store/scanning"
+	"ration/internal/timeline"
 )
 
 // Reading a section takes a time that follows the segment's size, and making an array one that follows the rows of a table
@@ -29,7 +30,12 @@ const (
 
 	// Each goroutine of cold work has a place, which bounds the threads that a slow disk can hold.
 	coldPlacesPerCore, mostColdPlaces = 64, 2048
+	// A node does the cold work of so many scans that it has turned away.
+	mostWarmings = 2
 )
+
+// errCold means that a scan has read no row, since another holder may be warm.
+var errCold = errors.New("the scan's columns are cold")
 
 // coldWork is what one piece of a scan has found cold.
 type coldWork struct {
@@ -65,6 +71,10 @@ func (l *localScan) runWarm(ctx context.Context, work *scanning.Spread[*worker],
 	if err != nil || workers[0].err != nil || !slices.ContainsFunc(pieces, piece.isCold) {
 		return workers, err
 	}
+	if l.onlyIfWarm {
+		l.store.warmForLater(pieces)
+		return nil, errCold
+	}
 	if err := l.store.warm(ctx, pieces); bug.In(err) || ctx.Err() != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	} else if err != nil {
@@ -76,8 +86,23 @@ func (l *localScan) runWarm(ctx context.Context, work *scanning.Spread[*worker],
 	return workers, err
 }
 
+// warmForLater is warm with no scan that waits for it. It does nothing if too much such work is under way.
+func (s *Store) warmForLater(pieces []piece) {
+	select {
+	case s.warmings <- struct{}{}:
+		end := s.localFiles.beginTask()
+		go func() {
+			_ = s.warm(s.ctx, pieces) // a scan that meets the same fault reports it
+			end()
+			<-s.warmings
+		}()
+	default:
+	}
+}
+
 // warm does some pieces' cold work. It returns after their allowance, or else after the first of 2, 4, 8 and so on times as long.
 func (s *Store) warm(ctx context.Context, pieces []piece) error {
+	defer timeline.Log("cold", time.Now())
 	places, err := s.takeColdPlaces(ctx)
 	if err != nil {
 		return err

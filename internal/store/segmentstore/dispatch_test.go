@@ -18,6 +18,9 @@ import (
 
 func allScansLong(c *cluster) { c.limits.longScan = 0 }
 
+// byLoadAlone is for a test of the choice among holders, whose first scans find them all cold.
+func byLoadAlone(c *cluster) { c.limits.longScan, c.limits.coldHolders = 0, 0 }
+
 // A servedCall is one that a node has got for a scan.
 type servedCall struct {
 	*segmentstorepb.ScanRequest
@@ -74,7 +77,7 @@ func TestJobsThatComeTogetherShareAGroupsHoldersEvenlyWithFewQuestions(t *testin
 		if questions.Load() > int64(len(c.ids())) {
 			c.t.Errorf("the dispatchers' partners were asked %d questions", questions.Load())
 		}
-	}, allScansLong)
+	}, byLoadAlone)
 }
 
 func TestADispatchedBucketIsReadAgainOnlyWithALongerDelay(t *testing.T) {
@@ -151,4 +154,34 @@ func TestLongScansFindIdleHoldersOfTheReleaseBefore(t *testing.T) {
 			c.must(c.scan(1, c.view(), oldDays))
 		}
 	}, allScansLong, func(c *cluster) { c.release = catalog.Release060 })
+}
+
+func TestAColdHolderLeavesAScanToAWarmOneAndWarmsItself(t *testing.T) {
+	simulate(t, 15, 3, func(c *cluster) {
+		c.fill()
+		holders := c.placement().holders(firstBucket)
+		var scanned transport.NodeID
+		c.intercept(func(call servedCall) (*segmentstorepb.ScanReply, error) {
+			reply, err := call.serve()
+			if call.readsRows() && len(reply.Partial) > 0 && slices.Contains(holders, call.node.id) {
+				scanned = call.node.id
+			}
+			return reply, err
+		})
+		scanWith := func(cold []transport.NodeID) {
+			for _, id := range cold {
+				for _, held := range c.node(id).store.localFiles.list() {
+					held.sections.list.Store(nil)
+				}
+			}
+			c.must(c.scanIn(1, c.outsider(firstBucket), c.view(), oldDays))
+			time.Sleep(time.Minute)
+		}
+		for _, warm := range holders {
+			scanWith(holders) // which warms all three
+			if scanWith(those(holders, func(id transport.NodeID) bool { return id != warm })); scanned != warm {
+				c.t.Errorf("node %d scanned, though only %d was warm", scanned, warm)
+			}
+		}
+	}, allScansLong)
 }

@@ -43,6 +43,7 @@ type gather struct {
 	isLastResort bool
 	isServed     bool // for another node, so no job here has reserved its memory
 	isPatient    bool // see mostStuckCalls
+	onlyIfWarm   bool // or else the scan fails with errCold
 
 	first *question // as pass 0 asked it
 	pass  uint64

@@ -52,7 +52,7 @@ func (s *Store) substitutesFor(one batch, p *placement, choice scanning.Choice, 
 }
 
 // offer has a request served by the cheapest holder of its first batch. One that was taken for idle declines if it is not,
-// and one that can't scan the batch turns it away unread. The choice is then made again.
+// and one that is cold or can't scan the batch turns it away unread. The choice is then made again.
 func (c caller) offer(ctx context.Context, request *segmentstorepb.ScanRequest) *segmentstorepb.ScanReply {
 	s, first := c.store, request.Batches[0]
 	holders := scanning.Candidates{
@@ -63,11 +63,14 @@ func (c caller) offer(ctx context.Context, request *segmentstorepb.ScanRequest) 
 	for {
 		node, isIdle := s.standings.Pick(ctx, holders)
 		first.Node, request.IsOffer = uint32(node), isIdle && !slices.Contains(haveDeclined, node)
+		request.OnlyIfWarm = len(request.Batches) == 1 && len(holders.Cold) < s.limits.coldHolders && !slices.Contains(holders.Cold, node)
 		reply := c.call(ctx, request)
 		s.standings.End(node, s.standingOf(node, reply))
 		switch {
 		case reply.ScansPerCore > 0:
 			haveDeclined = append(haveDeclined, node)
+		case reply.IsCold:
+			holders.Cold = append(holders.Cold, node)
 		case isTurnedAway(reply) && len(holders.Nodes) > 1:
 			holders.Nodes = slices.DeleteFunc(holders.Nodes, func(other transport.NodeID) bool { return other == node })
 		default:
@@ -101,7 +104,7 @@ func (s *Store) standingOf(node transport.NodeID, reply *segmentstorepb.ScanRepl
 	if reply.ScansPerCore > 0 && reply.Scans == 0 { // which is all that release 0.6.0 says
 		standing.Scans, standing.Cores = reply.ScansPerCore%scansWhileUnready, cmp.Or(reply.Cores, 1)
 	}
-	standing.IsUnready = reply.ScansPerCore >= scansWhileUnready || isTurnedAway(reply) || reply.Slowness == 0 && s.config.Network.Slow(node)
+	standing.IsUnready = reply.ScansPerCore >= scansWhileUnready || isTurnedAway(reply) && !reply.IsCold || reply.Slowness == 0 && s.config.Network.Slow(node)
 	return standing
 }
 

@@ -41,7 +41,7 @@ func TestALongScanGoesToAnIdleHolderOrElseToTheLeastBusy(t *testing.T) {
 		}
 		c.cutOff(p.Rankings[1][1], true)
 		c.must(c.scan(p.Rankings[0][0], c.view(), oldDays))
-	}, func(c *cluster) { c.limits.firstClassRows, c.limits.longScan = 25, 0 })
+	}, func(c *cluster) { c.limits.firstClassRows, c.limits.longScan, c.limits.coldHolders = 25, 0, 0 })
 }
 
 func TestASparedHolderTakesALongScanOnlyIfItHasFewerThanTheRest(t *testing.T) {
@@ -65,7 +65,7 @@ func TestASparedHolderTakesALongScanOnlyIfItHasFewerThanTheRest(t *testing.T) {
 				c.t.Errorf("with %d scans a core, and %d on the others, it is %t that the spared holder scanned", one.own, one.others, !one.scans)
 			}
 		}
-	}, allScansLong)
+	}, byLoadAlone)
 }
 
 func TestALongScanGoesToALongerQueueOnAFasterHolder(t *testing.T) {
@@ -91,7 +91,7 @@ func TestALongScanGoesToALongerQueueOnAFasterHolder(t *testing.T) {
 				}
 			}
 		}
-	}, allScansLong)
+	}, byLoadAlone)
 }
 
 func TestAHolderWithoutSlabsDeclinesThoughItIsIdle(t *testing.T) {
@@ -137,7 +137,7 @@ func TestAHolderThatHasRestartedDrawsNoLongScansToItself(t *testing.T) {
 				c.t.Errorf("%+v is wrong for a holder with 2 scans a core", one)
 			}
 		}
-	}, allScansLong)
+	}, byLoadAlone)
 }
 
 func TestAHolderThatHasJustFallenSilentIsGivenNoLongScan(t *testing.T) {

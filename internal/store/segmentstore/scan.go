@@ -211,7 +211,11 @@ func (s *Store) serveBatches(ctx context.Context, request *segmentstorepb.ScanRe
 		batches[0].substitutes = nil // since this node was chosen
 	}
 	skipped, err := g.run(ctx, batches, 1)
-	if err != nil {
+	if errors.Is(err, errCold) {
+		reply := skipAll(request, true)
+		reply.IsCold = true
+		return reply, nil
+	} else if err != nil {
 		return nil, err
 	}
 	reply := &segmentstorepb.ScanReply{Skipped: encodeBatches(skipped), WorkedMicros: g.worked.Microseconds(), LongestQueue: g.longestQueue, CatalogVersion: s.view().Version}
@@ -238,7 +242,7 @@ func (s *Store) gatherFor(ctx context.Context, request *segmentstorepb.ScanReque
 	}
 	g := &gather{
 		store: s, dataset: dataset.ID, revision: request.Revision, pinVersion: request.PinVersion, pinHistory: request.PinHistory,
-		isLastResort: request.LastResort, isServed: true,
+		isLastResort: request.LastResort, isServed: true, onlyIfWarm: request.OnlyIfWarm,
 	}
 	if spec, program := new(scan.Scan), new(cohort.Program); len(request.Program) > 0 {
 		if err = program.UnmarshalBinary(request.Program); err == nil {

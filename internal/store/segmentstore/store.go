@@ -100,7 +100,8 @@ type limits struct {
 	stalled  time.Duration // before a read that makes no progress is given up
 	longScan time.Duration // is so many times a call's cost that offers add little to an overload
 
-	pieceBytes int64 // of a file, in one call
+	pieceBytes  int64 // of a file, in one call
+	coldHolders int   // that may turn one scan away
 
 	firstClassRows  float64 // about where the first size class ends
 	popularRows     float64 // the most that a node copies of the newest days, by the size class
@@ -113,7 +114,7 @@ type limits struct {
 
 var standardLimits = limits{
 	round: 5 * time.Second, scrubAge: 6 * time.Hour, lease: 6 * time.Hour, stuck: 30 * time.Second, stalled: 4 * time.Second,
-	longScan: 10 * time.Millisecond, pieceBytes: 32 << 20, firstClassRows: 128e6, popularRows: 32e6, classesOnShards: 1,
+	longScan: 10 * time.Millisecond, pieceBytes: 32 << 20, coldHolders: 2, firstClassRows: 128e6, popularRows: 32e6, classesOnShards: 1,
 }
 
 // Store is one node's part of the store. It is safe for concurrent use.
@@ -137,7 +138,8 @@ type Store struct {
 	// scansUnderWay counts each of this node's scans until its delay is over.
 	scansUnderWay  atomic.Int64
 	convoys        *scanning.Convoys
-	refusedByVault sync.Map // from a dataset's ID to whether this node's last try at its checkpoint failed so
+	warmings       chan struct{} // has one for each call of warmForLater that is under way
+	refusedByVault sync.Map      // from a dataset's ID to whether this node's last try at its checkpoint failed so
 
 	steering    atomic.Pointer[steering]
 	report      atomic.Pointer[Status] // what maintenance last counted
@@ -161,6 +163,7 @@ func open(config Config, limits limits) (*Store, error) {
 		common:       common{config: config, self: config.Network.Self(), limits: limits, opened: time.Now()},
 		localDisk:    localDisk{storing: make(chan struct{}, parallelStores)},
 		availability: availability{doubts: doubts{buckets: map[bucketKey]doubt{}}, searching: newAlarm()},
+		warmings:     make(chan struct{}, mostWarmings),
 		cannotStore:  rate.Sometimes{Interval: time.Minute},
 		states:       states{lines: map[lineKey]*line{}, quickWork: make(chan struct{}, cores), longWork: make(chan struct{}, cores)},
 		totals:       totalsCache{limitBytes: config.Memory.Limit() / totalsParts, mostBuilders: max(1, cores/builderParts), isEager: limits.eagerTotals, kinds: map[kindKey]*totalKind{}},

@@ -4,18 +4,22 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"time"
 	"unsafe"
 
 	"ration/internal/cohort"
 	"ration/internal/scan"
 	"ration/internal/segment"
 	"ration/internal/store/scanning"
+	"ration/internal/timeline"
 )
 
 // buildTotal makes the total that the scan has claimed, on one core and with a delay of its own. The scan then uses it like any other.
 // Building keeps its core, unless that is the only one. A full node would otherwise give it one turn among hundreds, and stay full for want of the total.
 func (l *localScan) buildTotal(ctx context.Context) error {
+	defer timeline.Log("total", time.Now())
 	s, d := l.store, &l.division
+	l.onlyIfWarm = false // since this reads rows
 	room, err := scanning.Allocate(s.config.Memory, d.building, int(d.building.bytes))
 	if err != nil {
 		return errors.Join(errUnread, err)

@@ -152,7 +152,9 @@ type ScanRequest struct {
 	FirstDay      int32 `protobuf:"zigzag32,15,opt,name=first_day,json=firstDay,proto3" json:"first_day,omitempty"`
 	LastDay       int32 `protobuf:"zigzag32,16,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
 	// The scan runs on the slabs of the first batch's buckets, for those days.
-	NeedsSlabs    bool `protobuf:"varint,17,opt,name=needs_slabs,json=needsSlabs,proto3" json:"needs_slabs,omitempty"`
+	NeedsSlabs bool `protobuf:"varint,17,opt,name=needs_slabs,json=needsSlabs,proto3" json:"needs_slabs,omitempty"`
+	// The node turns its one batch away if the scan would wait for cold columns. Release 0.6.0 waits.
+	OnlyIfWarm    bool `protobuf:"varint,18,opt,name=only_if_warm,json=onlyIfWarm,proto3" json:"only_if_warm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,6 +308,13 @@ func (x *ScanRequest) GetNeedsSlabs() bool {
 	return false
 }
 
+func (x *ScanRequest) GetOnlyIfWarm() bool {
+	if x != nil {
+		return x.OnlyIfWarm
+	}
+	return false
+}
+
 type Batch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Node    uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -406,8 +415,10 @@ type ScanReply struct {
 	// The most scans for each core that any batch found on its node.
 	LongestQueue int64 `protobuf:"varint,10,opt,name=longest_queue,json=longestQueue,proto3" json:"longest_queue,omitempty"`
 	// The scans that the node has under way as it replies, and its cores for them. Release 0.6.0 says neither.
-	Scans         int64 `protobuf:"varint,11,opt,name=scans,proto3" json:"scans,omitempty"`
-	Cores         int64 `protobuf:"varint,12,opt,name=cores,proto3" json:"cores,omitempty"`
+	Scans int64 `protobuf:"varint,11,opt,name=scans,proto3" json:"scans,omitempty"`
+	Cores int64 `protobuf:"varint,12,opt,name=cores,proto3" json:"cores,omitempty"`
+	// The batch was turned away for only_if_warm.
+	IsCold        bool `protobuf:"varint,13,opt,name=is_cold,json=isCold,proto3" json:"is_cold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +535,13 @@ func (x *ScanReply) GetCores() int64 {
 		return x.Cores
 	}
 	return 0
+}
+
+func (x *ScanReply) GetIsCold() bool {
+	if x != nil {
+		return x.IsCold
+	}
+	return false
 }
 
 // FileRequest is any other call between two stores.
@@ -806,7 +824,7 @@ var File_internal_store_segmentstore_segmentstorepb_segmentstore_proto protorefl
 
 const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc = "" +
 	"\n" +
-	"=internal/store/segmentstore/segmentstorepb/segmentstore.proto\x12\x13ration.segmentstore\"\x9e\x04\n" +
+	"=internal/store/segmentstore/segmentstorepb/segmentstore.proto\x12\x13ration.segmentstore\"\xc0\x04\n" +
 	"\vScanRequest\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x1f\n" +
@@ -829,13 +847,15 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"\tfirst_day\x18\x0f \x01(\x11R\bfirstDay\x12\x19\n" +
 	"\blast_day\x18\x10 \x01(\x11R\alastDay\x12\x1f\n" +
 	"\vneeds_slabs\x18\x11 \x01(\bR\n" +
-	"needsSlabs\"\x9f\x01\n" +
+	"needsSlabs\x12 \n" +
+	"\fonly_if_warm\x18\x12 \x01(\bR\n" +
+	"onlyIfWarm\"\x9f\x01\n" +
 	"\x05Batch\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
 	"\abuckets\x18\x02 \x03(\rR\abuckets\x12 \n" +
 	"\vsubstitutes\x18\x03 \x03(\rR\vsubstitutes\x12!\n" +
 	"\fis_untouched\x18\x04 \x01(\bR\visUntouched\x12#\n" +
-	"\ris_dispatched\x18\x05 \x01(\bR\fisDispatched\"\xa2\x03\n" +
+	"\ris_dispatched\x18\x05 \x01(\bR\fisDispatched\"\xbb\x03\n" +
 	"\tScanReply\x12\x18\n" +
 	"\apartial\x18\x01 \x01(\fR\apartial\x124\n" +
 	"\askipped\x18\x02 \x03(\v2\x1a.ration.segmentstore.BatchR\askipped\x12#\n" +
@@ -851,7 +871,8 @@ const file_internal_store_segmentstore_segmentstorepb_segmentstore_proto_rawDesc
 	"\rlongest_queue\x18\n" +
 	" \x01(\x03R\flongestQueue\x12\x14\n" +
 	"\x05scans\x18\v \x01(\x03R\x05scans\x12\x14\n" +
-	"\x05cores\x18\f \x01(\x03R\x05cores\"\xf2\x04\n" +
+	"\x05cores\x18\f \x01(\x03R\x05cores\x12\x17\n" +
+	"\ais_cold\x18\r \x01(\bR\x06isCold\"\xf2\x04\n" +
 	"\vFileRequest\x129\n" +
 	"\x04verb\x18\x01 \x01(\x0e2%.ration.segmentstore.FileRequest.VerbR\x04verb\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\rR\adataset\x12\x16\n" +
