@@ -16,24 +16,27 @@ func traced(trace *[]string) *Machine {
 	real := Available()[0].set()
 	note := func(args ...any) { *trace = append(*trace, fmt.Sprintln(args...)) }
 	address := func(v *Vector) uintptr { return uintptr(unsafe.Pointer(v)) }
-	return &Machine{Continue: func() bool { note("continue"); return true }, kernels: &kernel.Set{
+	m := &Machine{Continue: func() bool { note("continue"); return true }, kernels: &kernel.Set{
 		Tiles: func(code *kernel.Instruction, cursors []kernel.Cursor, from, to int) {
 			real.Tiles(code, cursors, from, to)
 			note("tiles", unsafe.Pointer(code), cursors, from, to)
-		},
-		Sort: func(rows *Vector, stride, bits int, pairs []kernel.Pair, exchanges *Vector) {
-			real.Sort(rows, stride, bits, pairs, exchanges)
-			note("sort", address(rows), stride, bits, pairs, address(exchanges))
-		},
-		Permute: func(rows *Vector, stride, bits int, pairs *kernel.Pair, exchanges *Vector, count, step int) {
-			real.Permute(rows, stride, bits, pairs, exchanges, count, step)
-			note("permute", address(rows), stride, bits, unsafe.Pointer(pairs), address(exchanges), count, step)
 		},
 		Lookup: func(program *uint32, table, in, out *Vector, bits, rows int) {
 			real.Lookup(program, table, in, out, bits, rows)
 			note("lookup", program, address(table), address(in), address(out), bits, rows)
 		},
 	}}
+	for n := range kernel.MostLevels {
+		m.kernels.Sort[n] = func(rows *Vector, stride, bits int, pairs []kernel.Pair, exchanges *Vector) {
+			real.Sort[n](rows, stride, bits, pairs, exchanges)
+			note("sort", n, address(rows), stride, bits, pairs, address(exchanges))
+		}
+		m.kernels.Permute[n] = func(rows *Vector, stride, bits int, pairs *kernel.Pair, exchanges *Vector, count, step int) {
+			real.Permute[n](rows, stride, bits, pairs, exchanges, count, step)
+			note("permute", n, address(rows), stride, bits, unsafe.Pointer(pairs), address(exchanges), count, step)
+		}
+	}
+	return m
 }
 
 // sortingHistogram returns a circuit of which one run fills its sorter's block exactly twice.

@@ -2,6 +2,7 @@ package circuit
 
 import (
 	"fmt"
+	"math/bits"
 	"sync"
 
 	"ration/internal/lanes/circuit/internal/kernel"
@@ -12,8 +13,11 @@ import (
 type network struct {
 	shape networkShape
 	size  int
-	pairs func() []kernel.Pair
+	woven func() *weaver
 }
+
+// A stretch is some of a network's pairs that are all butterflies of so many levels. A lone pair has one.
+type stretch struct{ levels, first, end int }
 
 // A networkShape says what a network may assume of its rows. At most one of the fields after rows is set.
 type networkShape struct {
@@ -24,27 +28,40 @@ type networkShape struct {
 }
 
 func newNetwork(shape networkShape) *network {
-	counter := weaver{sizes: map[[2]int]int{}}
-	counter.weave(shape)
-	return &network{shape, counter.size, sync.OnceValue(func() []kernel.Pair {
-		w := weaver{pairs: make([]kernel.Pair, 0, counter.size)}
+	size := sizeOf(func(w *weaver) { w.weave(shape) })
+	return &network{shape, size, sync.OnceValue(func() *weaver {
+		w := &weaver{pairs: make([]kernel.Pair, 0, size)}
 		w.weave(shape)
-		return w.pairs
+		return w
 	})}
+}
+
+func sizeOf(weave func(*weaver)) int {
+	counter := weaver{sizes: map[[2]int]int{}}
+	weave(&counter)
+	return counter.size
 }
 
 // A weaver lists the pairs of a network. If it has sizes, it only counts them, and notes there how many
 // each sort and merge has.
 type weaver struct {
-	pairs []kernel.Pair
-	size  int
-	sizes map[[2]int]int
+	pairs     []kernel.Pair
+	stretches []stretch
+	size      int
+	sizes     map[[2]int]int
 }
 
 func (w *weaver) weave(shape networkShape) {
 	switch {
 	case shape.split > 0:
-		w.merge(span(0, shape.split), span(shape.split, shape.rows))
+		// A butterfly's pair takes three fifths as long as a lone one with AVX-512, and as long otherwise.
+		oddEven := func(w *weaver) { w.merge(span(0, shape.split), span(shape.split, shape.rows)) }
+		bitonic := func(w *weaver) { w.mergeBitonic(shape.split, shape.rows) }
+		if size := sizeOf(oddEven); sizeOf(bitonic) <= size+size/8 {
+			bitonic(w)
+		} else {
+			oddEven(w)
+		}
 	case shape.reach > 0:
 		// The rows that are out of order at any threshold lie within 2×reach, so across at most one border of these blocks.
 		for from := 0; from < shape.rows; from += 2 * shape.reach {
@@ -60,10 +77,16 @@ func (w *weaver) weave(shape networkShape) {
 	}
 }
 
-func (w *weaver) add(first, second int) {
-	if w.size++; w.sizes == nil {
-		w.pairs = append(w.pairs, kernel.Pair{int32(first), int32(second)})
+func (w *weaver) add(first, second int) { w.addButterfly(1, first, second-first) }
+
+func (w *weaver) addButterfly(levels, first, step int) {
+	if w.size += kernel.ButterflyPairs(levels); w.sizes != nil {
+		return
+	} else if len(w.stretches) == 0 || w.stretches[len(w.stretches)-1].levels != levels {
+		w.stretches = append(w.stretches, stretch{levels: levels, first: len(w.pairs)})
 	}
+	w.pairs = kernel.Butterfly(w.pairs, levels, first, step)
+	w.stretches[len(w.stretches)-1].end = len(w.pairs)
 }
 
 // part weaves a part of a network, unless only its size is wanted and that is known.
@@ -120,14 +143,47 @@ func (w *weaver) merge(x, y run) {
 	}
 }
 
-// clean sorts a bitonic sequence.
+// mergeBitonic is Batcher's other merge, of the rows before split with the rest. Think of each side as a power of two, padded away
+// from the split with keys that are less or greater than all. Those never move, so their pairs are left out.
+func (w *weaver) mergeBitonic(split, rows int) {
+	for i := range min(split, rows-split) {
+		w.add(split-1-i, split+i)
+	}
+	for end := split; end > 0; {
+		whole := w.halve(0, end)
+		w.clean(end-whole, end)
+		end -= whole
+	}
+	for from := split; from < rows; {
+		whole := w.halve(from, rows)
+		w.clean(from, from+whole)
+		from += whole
+	}
+}
+
+// halve is the first level of cleaning some padded rows. It returns the size of the half that has no padding.
+func (w *weaver) halve(from, to int) (whole int) {
+	whole = 1 << (bits.Len(uint(to-from)) - 1)
+	for row := from; row+whole < to; row++ {
+		w.add(row, row+whole)
+	}
+	return whole
+}
+
+// clean sorts a bitonic sequence, whose rows are a power of two.
 func (w *weaver) clean(from, to int) {
-	if half := (to - from) / 2; half > 0 {
-		for row := from; row < from+half; row++ {
-			w.add(row, row+half)
-		}
-		w.clean(from, from+half)
-		w.clean(from+half, to)
+	all := bits.Len(uint(to-from)) - 1
+	if all <= 0 || w.sizes != nil {
+		w.size += kernel.ButterflyPairs(max(0, all))
+		return
+	}
+	levels := (all-1)%kernel.MostLevels + 1
+	step := (to - from) >> levels
+	for row := from; row < from+step; row++ {
+		w.addButterfly(levels, row, step)
+	}
+	for row := from; row < to; row += step {
+		w.clean(row, row+step)
 	}
 }
 

@@ -61,8 +61,13 @@ func benchmarkSet(b *testing.B, set *Set) {
 			pairs = append(pairs, Pair{row, rows/2 + (row+distance)%(rows/2)})
 		}
 	}
-	measure("sort", len(pairs)*bits, 2, 2, func() { set.Sort(&memory[0], bits*VectorBytes, bits, pairs, &memory[rows*bits]) })
-	measure("permute", len(pairs)*7, 2, 2, func() { set.Permute(&memory[0], 7*VectorBytes, 7, &pairs[0], &memory[rows*7], len(pairs), 1) })
+	measure("sort", len(pairs)*bits, 2, 2, func() { set.Sort[0](&memory[0], bits*VectorBytes, bits, pairs, &memory[rows*bits]) })
+	measure("permute", len(pairs)*7, 2, 2, func() { set.Permute[0](&memory[0], 7*VectorBytes, 7, &pairs[0], &memory[rows*7], len(pairs), 1) })
+	pairs = nil
+	for first := range rows / 8 {
+		pairs = Butterfly(pairs, MostLevels, first, rows/8)
+	}
+	measure("sort-butterflies", len(pairs)*bits, 2.0/3, 2.0/3, func() { set.Sort[2](&memory[0], bits*VectorBytes, bits, pairs, &memory[rows*bits]) })
 	program := randomLookup(r, 17, 300, 1, 0, 250, 3)
 	measure("lookup", 3000, (300*3+250*14)/3000.0, 0, func() { set.Lookup(&program[0], &memory[0], &memory[400], &memory[420], 17, 1) })
 }

@@ -4,7 +4,9 @@ import (
 	"flag"
 	"fmt"
 	"go/format"
+	"iter"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"unsafe"
@@ -50,6 +52,10 @@ func assemble(a *assembler) string {
 	a.tiles()
 	a.sort()
 	a.permute()
+	for levels := 2; levels <= MostLevels && a.parts == 1; levels++ {
+		a.sortButterflies(levels)
+		a.permuteButterflies(levels)
+	}
 	a.lookup()
 	return a.String()
 }
@@ -492,10 +498,23 @@ func (a *assembler) repeat(name, counter string, body func()) {
 	a.label(name + "Done")
 }
 
-func (a *assembler) sort() {
-	a.function("sort", 56, "rows+0(FP), DI", "stride+8(FP), R8", "bits+16(FP), R9", "pairs_base+24(FP), SI", "pairs_len+32(FP), R10", "exchanges+48(FP), DX")
+// startExchanges loads the registers that exchangeRows names.
+func (a *assembler) startExchanges(name string, args ...string) {
+	a.function(name, 56, append([]string{"rows+0(FP), DI", "stride+8(FP), R8", "bits+16(FP), R9"}, args...)...)
 	a.do("DECQ R9")
 	a.do("SHLQ $6, R9")
+}
+
+func (a *assembler) startSort(name string) {
+	a.startExchanges(name, "pairs_base+24(FP), SI", "pairs_len+32(FP), R10", "exchanges+48(FP), DX")
+}
+
+func (a *assembler) startPermute(name string) {
+	a.startExchanges(name, "pairs+24(FP), SI", "exchanges+32(FP), DX", "count+40(FP), R10", "step+48(FP), R11")
+}
+
+func (a *assembler) sort() {
+	a.startSort("sort")
 	a.repeat("pair", "R10", func() {
 		for part := range a.parts {
 			a.clear(a.reg(part))
@@ -515,9 +534,7 @@ func (a *assembler) sort() {
 }
 
 func (a *assembler) permute() {
-	a.function("permute", 56, "rows+0(FP), DI", "stride+8(FP), R8", "bits+16(FP), R9", "pairs+24(FP), SI", "exchanges+32(FP), DX", "count+40(FP), R10", "step+48(FP), R11")
-	a.do("DECQ R9")
-	a.do("SHLQ $6, R9")
+	a.startPermute("permute")
 	a.do("SHLQ $3, R11")
 	a.repeat("pair", "R10", func() {
 		for part := range a.parts {
@@ -528,6 +545,93 @@ func (a *assembler) permute() {
 		a.do("LEAQ (DX)(R11*8), DX")
 	})
 	a.finish()
+}
+
+// butterflies writes a loop over the R10 pairs from SI on, a butterfly at a time. Each bit of its rows, from the highest down, is in
+// the last eight registers while exchange runs. So a row is stored once for all levels, and stores are what limits a sort.
+func (a *assembler) butterflies(name string, levels int, before, exchange, after func()) {
+	addresses := []string{"(BX)", "(BX)(CX*1)", "(BX)(CX*2)", "(BX)(R12*1)", "(R13)", "(R13)(CX*1)", "(R13)(CX*2)", "(R13)(R12*1)"}[:1<<levels]
+	a.label(name)
+	for _, line := range []string{
+		"MOVL (SI), BX", "MOVL 8(SI), CX", "SUBQ BX, CX", "IMULQ R8, CX", "IMULQ R8, BX", "ADDQ DI, BX", "ADDQ R9, BX", "LEAQ (CX)(CX*2), R12", "MOVQ R9, AX",
+	} {
+		a.do("%s", line)
+	}
+	before()
+	a.label(name + "Bit")
+	a.do("LEAQ (BX)(CX*4), R13")
+	for row, address := range addresses {
+		a.move(address, a.row(int32(row)))
+	}
+	exchange()
+	for row, address := range addresses {
+		a.move(a.row(int32(row)), address)
+	}
+	a.do("SUBQ $64, BX")
+	a.do("SUBQ $64, AX")
+	a.do("JGE %sBit", name)
+	after()
+	a.do("ADDQ R11, SI")
+	a.do("LEAQ (DX)(R11*8), DX")
+	a.do("SUBQ $%d, R10", ButterflyPairs(levels))
+	a.do("JNZ %s", name)
+	a.finish()
+}
+
+func (a *assembler) row(row int32) string { return a.reg(24 + int(row)) }
+
+// sortButterflies has two registers for each pair, as exchange does. None is left to spare.
+func (a *assembler) sortButterflies(levels int) {
+	pairs := Butterfly(nil, levels, 0, 1)
+	a.startSort(fmt.Sprint("sort", levels))
+	a.do("MOVQ $%d, R11", 8*len(pairs))
+	a.butterflies("next", levels, func() {
+		for i := range 2 * len(pairs) {
+			a.clear(a.reg(i))
+		}
+	}, func() {
+		for i, pair := range pairs {
+			where, decided, first, second := a.reg(2*i), a.reg(2*i+1), a.row(pair[0]), a.row(pair[1])
+			a.logic(B&A|C&^B, where, decided, first)
+			a.logic(A^B, second, first, first)
+			a.logic(A|B, decided, second, second)
+			a.logic(A^B&C, first, second, where)
+			a.logic(A^B, second, first, first)
+		}
+	}, func() {
+		for i := range pairs {
+			a.logic(A&B, a.reg(2*i), a.reg(2*i+1), a.reg(2*i+1))
+			a.move(a.reg(2*i), fmt.Sprintf("%d(DX)", i*VectorBytes))
+		}
+	})
+}
+
+func (a *assembler) permuteButterflies(levels int) {
+	pairs := Butterfly(nil, levels, 0, 1)
+	loop := func(name string, order iter.Seq2[int, Pair]) {
+		a.butterflies(name, levels, func() {
+			for i := range pairs {
+				a.move(fmt.Sprintf("%d(DX)", i*VectorBytes), a.reg(i))
+			}
+		}, func() {
+			for i, pair := range order {
+				first, second, spare := a.row(pair[0]), a.row(pair[1]), a.reg(len(pairs))
+				a.move(first, spare)
+				a.logic(C&B|A&^C, first, second, a.reg(i))
+				a.logic(C&B|A&^C, second, spare, a.reg(i))
+			}
+		}, func() {})
+	}
+	a.startPermute(fmt.Sprint("permute", levels))
+	a.do("CMPQ R11, $0")
+	a.do("MOVQ $%d, R11", 8*len(pairs))
+	a.do("JGE forwards")
+	a.do("MOVQ $%d, R11", -8*(len(pairs)-1)) // from the butterfly's last pair to its first
+	a.do("ADDQ R11, SI")
+	a.do("LEAQ (DX)(R11*8), DX")
+	a.do("SUBQ $8, R11")
+	loop("backwards", slices.Backward(pairs))
+	loop("forwards", slices.All(pairs))
 }
 
 // lookup has SI in the program, DI at the table and DX at its next vector. R12 is the input and R13 the output.

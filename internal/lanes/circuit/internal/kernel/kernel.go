@@ -26,9 +26,10 @@ type Set struct {
 	Tiles func(code *Instruction, cursors []Cursor, from, to int)
 	// Sort takes rows that are stride bytes apart, each with a key of some bits. Each pair in turn changes places
 	// if the first has the greater key, and a vector of exchanges says where it did.
-	Sort func(rows *Vector, stride, bits int, pairs []Pair, exchanges *Vector)
+	// Sort[n] takes only whole butterflies of n+1 levels, and may keep each one's rows in registers.
+	Sort [MostLevels]func(rows *Vector, stride, bits int, pairs []Pair, exchanges *Vector)
 	// Permute repeats count exchanges on other such rows. It goes forwards if step is 1, and backwards if it is −1.
-	Permute func(rows *Vector, stride, bits int, pairs *Pair, exchanges *Vector, count, step int)
+	Permute [MostLevels]func(rows *Vector, stride, bits int, pairs *Pair, exchanges *Vector, count, step int)
 	// Lookup turns each of some rows of bits vectors into a row of results, by a program that uses a table
 	// as its memory. The table starts with zeros and ones, and then has each bit inverted and as it is.
 	//
@@ -42,6 +43,26 @@ type Set struct {
 
 // A Pair is the positions of two rows.
 type Pair [2]int32
+
+// MostLevels bounds those of a butterfly.
+const MostLevels = 3
+
+// Butterfly appends the pairs of a butterfly on 2^levels rows, from first on and step apart. Each level pairs the halves of what the one before left.
+func Butterfly(pairs []Pair, levels, first, step int) []Pair {
+	for half := 1 << (levels - 1); half > 0; half /= 2 {
+		for i := range 1 << levels {
+			if i&half == 0 {
+				pairs = append(pairs, Pair{int32(first + i*step), int32(first + (i+half)*step)})
+			}
+		}
+	}
+	return pairs
+}
+
+// ButterflyPairs returns how many pairs so many levels have.
+func ButterflyPairs(levels int) int { return levels << levels / 2 }
+
+func forAllLevels[Kernel any](k Kernel) [MostLevels]Kernel { return [...]Kernel{k, k, k} }
 
 // A Cursor says where rows lie. Row r of a tile that starts at row t is at Origin + Offset + t×Advance + r×Stride bytes.
 // So Advance equals Stride for a column, and is 0 for memory that each tile uses anew.

@@ -125,15 +125,22 @@ func randomPairs(r *rand.Rand, rows, count int) []Pair {
 func TestExchangesEqualTheirTwins(t *testing.T) {
 	eachSet(t, func(t *testing.T, set *Set) {
 		r := rand.New(rand.NewPCG(2, 2))
-		for bits := 1; bits < 40; bits++ {
-			pairs, stride := randomPairs(r, 9, 1+r.IntN(50)), bits+r.IntN(2)
-			memory := randomVectors(r, 500)
+		for round := range 120 {
+			bits := 1 + round/MostLevels
+			pairs, stride, levels := randomPairs(r, 9, 1+r.IntN(50)), bits+r.IntN(2), 1+round%MostLevels
+			if levels > 1 {
+				pairs = nil
+				for range 1 + r.IntN(4) {
+					pairs = Butterfly(pairs, levels, r.IntN(4), 1+r.IntN(3))
+				}
+			}
+			memory := randomVectors(r, 1200)
 			compare(t, fmt.Sprint("a sort of ", bits), set, memory, func(set *Set, memory []Vector) {
-				set.Sort(&memory[60], stride*VectorBytes, bits, pairs, &memory[1])
+				set.Sort[levels-1](&memory[60], stride*VectorBytes, bits, pairs, &memory[1])
 			})
 			compare(t, "a permutation", set, memory, func(set *Set, memory []Vector) {
-				set.Permute(&memory[60], stride*VectorBytes, bits, &pairs[0], &memory[1], len(pairs), 1)
-				set.Permute(&memory[80], stride*VectorBytes, bits, &pairs[len(pairs)-1], &memory[len(pairs)], len(pairs), -1)
+				set.Permute[levels-1](&memory[60], stride*VectorBytes, bits, &pairs[0], &memory[1], len(pairs), 1)
+				set.Permute[levels-1](&memory[80], stride*VectorBytes, bits, &pairs[len(pairs)-1], &memory[len(pairs)], len(pairs), -1)
 			})
 		}
 	})

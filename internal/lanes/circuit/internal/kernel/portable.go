@@ -6,7 +6,7 @@ import (
 )
 
 // Portable is the kernels in plain Go.
-var Portable = Set{tilesGo, sortGo, permuteGo, lookupGo}
+var Portable = Set{tilesGo, forAllLevels(sortGo), forAllLevels(permuteGo), lookupGo}
 
 func (v *Vector) plus(bytes int) *Vector { return (*Vector)(unsafe.Add(unsafe.Pointer(v), bytes)) }
 
