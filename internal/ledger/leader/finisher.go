@@ -208,6 +208,8 @@ func (f *finisher) noteStored(encoded []byte) {
 	delay := lazyDelay
 	if len(e.watchers.list) > 0 {
 		delay = 0
+	} else if f.Attached() && !e.handed {
+		delay = longestRide // or an analyst's next job would wait for this entry's write to the vault
 	}
 	f.proposals.openEntry(delay).add(pb.StoredCommand(encoded), func(state.Result) {
 		e.stored = nil // it may have been for another charge, which a rollback lost

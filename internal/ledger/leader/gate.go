@@ -22,6 +22,10 @@ import (
 // ceilingsInterval is the least time between two entries that log ceilings.
 const ceilingsInterval = 100 * time.Millisecond
 
+// unusedPeriod is the least time between two periods of savings with no allowance. Nothing reads the savings then,
+// and each new period costs a write to the vault, for which a job may have to wait.
+const unusedPeriod = 2 * time.Second
+
 // longestVote is how long a yes to a hold waits for each of two writes to a vault that was not known to be slow: the one that is under way, and its own.
 const longestVote = 10 * time.Second
 
@@ -296,13 +300,17 @@ func (g *gate) logCeilings() {
 	}
 	hasSavings := func(id uint32) bool { return g.Dataset(id).Book().HasSavings() }
 	shipped := &pb.Shipped{StartsPeriod: g.head >= g.periodStart && slices.ContainsFunc(g.DatasetIDs(), hasSavings)}
-	if !bytes.Equal(g.vaultCeilings, g.loggedCeilings) {
+	var delay time.Duration
+	switch allowance, _ := g.Allowance(); {
+	case !bytes.Equal(g.vaultCeilings, g.loggedCeilings):
 		shipped.Ceilings = g.vaultCeilings
-	} else if !shipped.StartsPeriod {
+	case !shipped.StartsPeriod || allowance.None() && g.recently(g.ceilingsLoggedAt, unusedPeriod):
 		return
+	case allowance.None():
+		delay = longestRide
 	}
 	g.loggingCeilings, g.loggedCeilings, g.ceilingsLoggedAt = true, g.vaultCeilings, g.now
-	g.proposals.propose(&pb.Command{Kind: &pb.Command_Shipped{Shipped: shipped}}, func(state.Result) {
+	g.proposals.openEntry(delay).add(pb.Encode(&pb.Command{Kind: &pb.Command_Shipped{Shipped: shipped}}), func(state.Result) {
 		if g.loggingCeilings = false; shipped.StartsPeriod {
 			g.periodStart = g.applied
 		}

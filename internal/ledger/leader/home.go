@@ -104,6 +104,9 @@ func (l *leader) submit(from caller, encoded []byte, given *pb.Obstacle, wholes 
 	default:
 		job.Wholes = cmp.Or(wholes, job.Wholes)
 		if whole := l.wholeRecord(&job); whole != nil && !given.GetUnchecked() {
+			if pb.Decode[pb.Record](whole).GetDraw().GetAnswerSha256() == nil {
+				l.hurryEntry() // its node will ask until the answer is stored
+			}
 			l.reply(from, &pb.Reply{Status: pb.Status_STATUS_HAS_WHOLE, Original: whole})
 			return
 		}

@@ -74,6 +74,13 @@ func (t *termState) ridingTime() time.Duration {
 	return min(time.Duration(t.shards)*spreadGapPerShard, longestRide)
 }
 
+// hurryEntry ends the wait of any commands that were proposed lazily.
+func (p *proposals) hurryEntry() {
+	if len(p.entries) > p.inFlight {
+		p.entries[len(p.entries)-1].dueAt = p.now
+	}
+}
+
 func (e *entry) add(command []byte, applied func(state.Result)) {
 	e.batch.Commands = append(e.batch.Commands, command)
 	e.applied = append(e.applied, applied)
