@@ -94,3 +94,11 @@ func TestAReplacedLookupLeavesMemoryAndCanStillBeRead(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoViewsKeepAnEqualCodeListOnce(t *testing.T) {
+	l := newFeedLog(t)
+	before := l.view
+	l.addCodes(leastSharedValues)
+	again := before.replay(decodeEntry(l.entries[len(l.entries)-1])).Dataset("health")
+	l.equal(&again.Schema.Tables[0].Columns[0].Values[0] == &l.dataset().Schema.Tables[0].Columns[0].Values[0], true)
+}

@@ -31,6 +31,7 @@ type schemaHistory struct {
 	schemaJSON []byte     // Schema as it was logged, to which the next update is a patch
 	earlier    []revision // in order of version
 	schemaLog  schemaLog
+	lists      []*codeList // of Schema
 }
 
 // SchemaAt returns a revision of the schema, or nil if this view has no such revision.
@@ -163,7 +164,9 @@ func (d *Dataset) update(version uint64, change *catalogpb.UpdateDataset) error 
 	markReserve(updated, d.Schema.Tables[0].ReservesShapes)
 	d.schemaLog = d.schemaLog.then(d.schemaJSON, change.SchemaPatch)
 	d.earlier = append(slices.Clip(d.earlier), revision{d.Revision, d.Schema.Shelved(d.schemaLog.beforeLast)})
+	before := d.Schema
 	d.Schema, d.Revision, d.schemaJSON = updated, version, text
+	d.shareLists(before)
 	d.extendRules()
 	return nil
 }

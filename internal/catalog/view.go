@@ -316,6 +316,7 @@ func (v *draft) createDataset(change *catalogpb.CreateDataset) error {
 	if err := dataset.configure(v.Version, &catalogpb.Configure{Settings: change.Settings}); err != nil {
 		return err
 	}
+	dataset.shareLists(nil)
 	if change.OnSegments {
 		dataset.Storage = storageWith(firstBuckets(dataset.Schema, change.HasShapes))
 	} else {

@@ -118,7 +118,7 @@ func (d *derivedRows) complete() {
 		p.Scan.Where = measuredRows(p.Scan)
 	}
 	p.Program, p.Days, p.result.UnitText = program, someDays(derived.Days, derived.Notes), describeUnit(dataset, program)
-	p.Notes = append(derived.Notes, p.Notes...)
+	p.Notes, p.TrustedKeys = append(derived.Notes, p.Notes...), derived.TrustedKeys
 	for _, table := range tablesRead(dataset, program) {
 		meaning := MeaningOf(table)
 		p.digest = sha256.Sum256(append(p.digest[:], meaning[:]...))

@@ -13,4 +13,8 @@ The two scripts are in `test/known/mended`. They need a machine to themselves, s
 
 **Cost.** The list of datasets has no `Content-Length`.
 
-**Left.** Those 60 schemas take 2.5 GB of an idle node, and nothing bounds the number of datasets.
+**Those 60 schemas took 2.5 GB of an idle node.** Half of it was their code lists, which a node decoded once for its copy of the catalog and once for its replica.
+A process now keeps equal lists once (`TestTwoViewsKeepAnEqualCodeListOnce`). With 20 of those schemas its heap fell from 491 MB to 241, and its resident memory from 909 MB to 472, in one run each.
+Datasets with different lists save half as much. Replaying 120 updates of 74,000 codes took 3.4 s for 3.0.
+
+**Left.** A node keeps each schema's text three times, which is 6 MB for one of those, and nothing bounds the number of datasets.

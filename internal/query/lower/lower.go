@@ -61,6 +61,8 @@ type Derived struct {
 	KeyTests []tree.KeyTest
 	// CountsByDay says that this was asked for, and that the counted rows have a day of their own.
 	CountsByDay bool
+	// TrustedKeys names the keys whose values are each taken to be one patient's.
+	TrustedKeys []string
 	// Rounded names the columns that hold their values only to the nearest unit.
 	Rounded []string
 	// RoundsKey says that a key, too, is held only so.
@@ -91,6 +93,7 @@ type lowering struct {
 	report      func(steps int) // is spend, for work that has a limit of its own
 	outer       outerQuery      // around the relation that is being lowered
 	notes       []string
+	trustedKeys []string
 
 	undeclared Undeclared
 
@@ -155,6 +158,7 @@ func (l *lowering) translate(request Request) *Derived {
 		l.checkSeries(request)
 	}
 	derived.Days, derived.Notes, derived.Undeclared = days, append(l.notes, request.Aggregate.Notes...), l.undeclared
+	derived.TrustedKeys = l.trustedKeys
 	if l.undeclared.Notes != nil {
 		derived.Undeclared.FindEmpty = func() *tree.Expr { return l.emptyAggregate(root) }
 	}

@@ -1,9 +1,5 @@
 """Two hospitals each number their visits from 1, which a key allows, since it holds only within a source.
-COUNT(DISTINCT visit_id) is 400 where PostgreSQL says 200, with no note. docs/cohorts.md spares a key its
-note, as if a load had made it unique in the table. 400 is the number of real visits, so the harm is small,
-but the answer is not PostgreSQL's and does not say so.
-
-Cause: lower/trustedids.go isKey. 0.6.0 has it too.
+COUNT(DISTINCT visit_id) is 400, the number of real visits. PostgreSQL would say 200, so a note must say why.
 
 The control gives each hospital its own numbers.
 """
