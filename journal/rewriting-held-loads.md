@@ -28,3 +28,7 @@ and the retired days, gives merged IDs' rows to the kept ones, and stores the re
 A held load that can't be read stops the erasure, until it is readable or dismissed. So does any held load during a rolling upgrade, since a node of
 release 0.6.0 would delete its rows. A load that can never be accepted, or whose days are all retired, is still deleted.
 A held load may have rows of patients who were erased before it came. Those stay until it is settled, as before.
+
+## Across a growth of buckets
+
+On seven nodes, three loads with keys were held in one bucket, and a stated size then made the dataset grow twice. One was accepted after the first growth, one after an erasure, and one after the second with a node down. Each gave the exact count.

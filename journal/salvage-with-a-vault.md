@@ -61,3 +61,8 @@ This costs each such command one more write to the vault. While one shard can't 
 | Look for the kept state's noted head in the vault | A snapshot replaces the entries before it, so the answer would be "unknown" for any node that was away for long. |
 | Count the charge, and only withhold its seed | The ledger would show twice the cap, and fail its audit, for an answer that never existed. |
 | Keep the seed if the charge fits the cap | The home can't see the job's days on other shards. |
+
+## Projects
+
+A project's lost charge was put back on three nodes with no vault, in four runs: the project was kept, was ended after the rollback, was lost, or had its number taken by another.
+Further jobs then sold exactly the rest of the cap, the retry was answered, and both verifiers passed. A lost fee for lanes was not tried.

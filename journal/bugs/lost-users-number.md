@@ -10,6 +10,14 @@
 
 A tester then added bob again, with every node up. He got his place, and not his hash, so his retry paid twice. That is worse than the bug, and adding a lost user again is the likelier thing to do.
 
-**Left to try.** Hash every new user's name. That would give nearly every export a new format, and add four bytes to each record and message of a job. A user whom 0.4.0 had numbered would still get another number when added again.
+**No rule that keeps places can mend it.** Suppose a user who is added while all nodes are up gets their place, as every export's hash chains assume. Bob is added so, and pays on a shard.
+Most of the catalog's replicas are then put back, while every node that knows of him is down. The next user is added on a catalog that is the same whether they are bob or eve, and whatever the lost user was called.
+If that user gets the place, eve bears bob's spend. If not, bob's retry pays twice. So a rule can only choose between the two, or refuse new users while a node is down.
+
+Hashing only while some node has lately been away would mend the case of a single restored machine. It was weighed again for 0.7.0, and not built: a busy node seems down for a moment, so healthy clusters would get the new format of exports at random.
+
+A new project likewise bears the spend of a lost one with its number. On three nodes, the cap held and both verifiers passed.
+
+**Left to try.** Have a shard move a shared number's lost charges to an account of their own, since each job has a checksum of its analyst's name. That mends limits and usage once the fork is found, but not exports. Or hash every new user's name. That would give nearly every export a new format, and add four bytes to each record and message of a job. A user whom 0.4.0 had numbered would still get another number when added again.
 
 **Test.** `test/known/cases/lost-users-number.py`, which is expected to fail.
