@@ -138,6 +138,7 @@ func New(config Config) *Controller {
 	c.large, c.giants = semaphore.NewWeighted(2*c.MostScanBytes()), [giantRoles]*Pool{NewPool(2), NewPool(2), NewPool(2)}
 	c.Loans = &Loans{window: c.window, places: windowPlaces(config)}
 	c.Memory.isGrowable, c.Cores.givesWay = true, config.FillsMachine
+	c.Memory.trifle = readBytes // replies have no length, so large ones may wait in the line of short work
 	c.storedBytesPerDay.Store(config.StoredBytesPerDay)
 	return c
 }

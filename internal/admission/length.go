@@ -53,11 +53,11 @@ func (p *Pool) IsLarge(amount int64) bool {
 	return amount > 1 && p.longer != nil && 2*amount > p.capacity-p.longer.capacity
 }
 
-// TakeFor is Take for work of some length. A large amount would
-// hold up its line for as long as longer work lasts. So unless it is free at once, it queues as long work.
+// TakeFor is Take for work of some length. A large amount would fill the room for short work, or hold up
+// its line for as long as longer work lasts. So it counts as medium if it is free at once, and otherwise as long.
 func (p *Pool) TakeFor(ctx context.Context, length Length, amount int64) (*Allotment, error) {
 	if length < Long && p.IsLarge(amount) {
-		if allotment := p.TryTakeFor(ctx, length, amount); allotment != nil {
+		if allotment := p.TryTakeFor(ctx, Medium, amount); allotment != nil {
 			return allotment, nil
 		}
 		length = Long
@@ -89,12 +89,25 @@ func (p *Pool) takeInward(length Length, amount int64, take func(*Pool, int64) (
 	return allotment, nil
 }
 
-// TryLengthen makes an allotment that was taken for short work one for work of some length. It reports whether there was room.
+// TryLengthen makes an allotment one for work of at least some length. It reports whether there was room.
 // Only the allotment's one holder may call it.
 func (h *Allotment) TryLengthen(ctx context.Context, length Length) bool {
-	if length == Short || h.pool.longer == nil || h.inner != nil {
+	if length == Short || h.pool.longer == nil {
 		return true
+	} else if h.inner != nil {
+		return h.inner.TryLengthen(ctx, length-1)
 	}
 	h.inner = h.pool.longer.TryTakeFor(ctx, length-1, h.amount)
 	return h.inner != nil
+}
+
+// hasLongWork reports whether a user holds or awaits any of the pool's innermost part.
+func (p *Pool) hasLongWork(user uint32) bool {
+	if p.longer != nil {
+		return p.longer.hasLongWork(user)
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	h := p.takers[user]
+	return h != nil && (h.held > 0 || len(h.takes) > 0)
 }

@@ -84,3 +84,34 @@ func TestAnUsherTakesTheCallsOfRelease6(t *testing.T) {
 		t.Errorf("the reply is %q, with %v", reply, err)
 	}
 }
+
+func TestUsersWithLongWorkShareOneTurnAmongShortPlans(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newController()
+		for user := range uint32(20) {
+			if _, err := c.Window(as(t, 1+user), Long, 0); err != nil {
+				t.Fatal(err)
+			}
+			for range 100 {
+				go func() { _, _ = c.takePlanner(as(t, 1+user), Short) }()
+			}
+		}
+		synctest.Wait()
+		if c.planners.TryTake(as(t, 100), 1) == nil {
+			t.Errorf("another user finds no room in %+v", c.planners.Usage())
+		}
+	})
+}
+
+func TestAReadPassesALineOfLargeReplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newController()
+		for user := range uint32(40) {
+			go func() { _, _ = c.Memory.Take(as(t, 1+user), c.Memory.LargestTake()) }()
+		}
+		synctest.Wait()
+		if c.Memory.TryTake(as(t, 100), readBytes) == nil {
+			t.Errorf("it finds no room in %+v", c.Memory.Usage())
+		}
+	})
+}

@@ -31,6 +31,7 @@ type Pool struct {
 	debt, idle     int64   // the sums of the takers'; used leaves debt out
 	growing        []*take // of requests that hold some already; those that hold most come first
 	isGrowable     bool    // it keeps Request.memory up to date
+	trifle         int64   // a user who holds nothing may take so much past those who wait
 	takers         map[uint32]*taker
 	waiting        queue[*taker] // those with takes
 	takes          int           // that wait
@@ -236,6 +237,7 @@ func (p *Pool) dequeue(t *take) {
 
 func (p *Pool) grantAtOnce(allotment *Allotment) bool {
 	first := len(p.waiting) == 0 || allotment.taker.held < p.waiting[0].held
+	first = first || allotment.taker.held == 0 && allotment.amount <= p.trifle
 	if !first || !p.fits(allotment.taker, allotment.amount) {
 		return false
 	}

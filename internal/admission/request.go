@@ -24,6 +24,9 @@ const Builders = Absentees - 1
 // latecomers is the user that all jobs count as which have waited long for the cluster's window.
 const latecomers = Builders - 1
 
+// longWorkers is the user that those with long work count as, while their next queries are first planned.
+const longWorkers = latecomers - 1
+
 // bodyCopies is how many times its size a body takes while it is decoded.
 const bodyCopies = 4
 

@@ -23,8 +23,8 @@ const (
 
 	// A plan that pauses is taken to need as long again as it has had, up to mostPlanningLeft.
 	mostPlanningLeft = 5 * time.Millisecond
-	// Planning is long once it has had mostShortPlanning.
-	mostShortPlanning = 20 * time.Millisecond
+	// Planning is long once it has had mostShortPlanning. That is within a newcomer's horizon, and enough for most of the cohort mix.
+	mostShortPlanning = 5 * time.Millisecond
 	// A long plan is expected to need plannerBytes. Even the smallest node has leastPlanners.
 	plannerBytes, leastPlanners = 64 << 20, 4
 )
@@ -171,11 +171,26 @@ func (c *Controller) Plan(ctx context.Context, work func(*Planning) error) (err 
 		}
 		planning.End()
 		planning.place.Release()
-		if planning.place, err = c.planners.TakeFor(ctx, length, 1); err != nil {
+		if planning.place, err = c.takePlanner(ctx, length); err != nil {
 			return err
 		}
 	}
 	return work(planning)
+}
+
+// takePlanner has all users with long work share one turn among short plans. Their next plan is
+// probably long too, and it would have to be tried on their small part of the cores before anybody knew.
+func (c *Controller) takePlanner(ctx context.Context, length Length) (*Allotment, error) {
+	if user := UserOf(ctx); length == Long || !c.planners.hasLongWork(user) && !c.window.hasLongWork(user) {
+		return c.planners.TakeFor(ctx, length, 1)
+	}
+	together := callerOf(ctx)
+	together.user = longWorkers
+	if place := c.planners.tryTake(together.user, 1); place != nil {
+		return place, nil
+	}
+	StepAside(ctx)
+	return c.planners.Take(context.WithValue(ctx, callerKey{}, &together), 1)
 }
 
 // Planning is a query.Sharer: it takes a core only once planning proves long.

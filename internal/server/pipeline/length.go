@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ration/internal/admission"
+	"ration/internal/apitypes"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
@@ -13,6 +14,17 @@ import (
 // demandOf returns what a plan asks of each holder, if its scans take so long there.
 func demandOf(dataset uint32, plan *query.Plan, scans time.Duration) admission.Demand {
 	return admission.Demand{Dataset: dataset, Time: scans + plan.Work.ReleaseTime, IsCohort: runsProgram(plan) || plan.UsesLanes()}
+}
+
+// prepareInTurn plans a job, which leaves its short place if that takes long. It is refused if there is no room elsewhere.
+func (s *Service) prepareInTurn(ctx context.Context, user *catalog.User, request apitypes.JobRequest, t *turn) (prepared, error) {
+	ctx, refuse := context.WithCancelCause(ctx)
+	defer refuse(nil)
+	return s.planner.prepare(admission.OnStepAside(ctx, func() {
+		if !t.leaveShortPlace(s.Admission, len(request.SQL)) {
+			refuse(admission.ErrTooManyOpen)
+		}
+	}), user, request)
 }
 
 // weigh has a job that has just been planned count for what it is, and reserves its memory.

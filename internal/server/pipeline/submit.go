@@ -90,7 +90,7 @@ func (s *Service) submit(ctx context.Context, user *catalog.User, id naming, req
 		}
 	}()
 	defer bug.Catch(&err)
-	p, err := s.planner.prepare(admission.OnStepAside(ctx, func() { t.leaveShortPlace(s.Admission, len(request.SQL)) }), user, request)
+	p, err := s.prepareInTurn(ctx, user, request, t)
 	if err == nil && request.MaxCost > 0 && p.Cost > request.MaxCost {
 		err = apitypes.Errorf(http.StatusConflict, "price_changed", "the job now costs rho %s, and not %s: look at its price again", p.Cost, request.MaxCost)
 	}
