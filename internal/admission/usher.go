@@ -117,8 +117,9 @@ func (w *datasetWindow) awaitLull(ctx context.Context) error {
 	select {
 	case <-w.lulls:
 	case <-time.After(longestLullWait):
+	case <-ctx.Done():
 	}
-	return nil
+	return context.Cause(ctx)
 }
 
 func (w *datasetWindow) noteLull() {
