@@ -188,6 +188,31 @@ func TestAnOuterMeanCountsAnUnnamedGroupOfEmptyValuesOnlyIfItHasRows(t *testing.
 	}
 }
 
+func TestAnOuterQueryIsRefusedIfRoundingCouldChangeWhatItMakesOfAKey(t *testing.T) {
+	dataset := eventsOf("age: {type: integer, min: 1, max: 60}")
+	const byAge, tiny = " FROM (SELECT age, COUNT(*) n FROM t GROUP BY 1) s", "age / 1000003.0 / 1000033 / 1000037 / 1000039 + 1 > 1"
+	for _, sql := range []string{
+		"SELECT SUM(n) FILTER (WHERE " + tiny + ")" + byAge,
+		"SELECT SUM(CASE WHEN FLOOR(SQRT(age::numeric) * SQRT(age::numeric)) = age THEN n END)" + byAge,
+		"SELECT " + tiny + ", r FROM (SELECT age, RANK() OVER (ORDER BY n) r" + byAge + ") u WHERE r < 3",
+		"SELECT age = 60 AND " + tiny + ", SUM(n) OVER () FROM (SELECT *" + byAge + " ORDER BY n DESC LIMIT 1) u",
+	} {
+		wantRefused(t, dataset, sql, syntax.Unsupported)
+		if older, err := Prepare(must(Parse(sql)).Under(expr.Sampler060), dataset, year2026, hugeRho); err != nil || !older.IsOutdated() {
+			t.Errorf("%s: sampler 5 is not outdated: %v", sql, err)
+		}
+	}
+	for sql, want := range map[string]string{
+		"SELECT SUM(n) FILTER (WHERE SQRT((age * age)::numeric) = age AND LN(age::numeric) > 1.9)" + byAge: "[[1]]",
+		"SELECT ROUND(SUM(n * SQRT(age::numeric)), 2)" + byAge:                                             "[[2.65]]",
+	} {
+		plan := must(Prepare(must(Parse(sql)), dataset, year2026, hugeRho))
+		if got := fmt.Sprint(runExactly(plan, dataset, rowsOf(dataset, "1,7")).Rows); got != want || plan.Mends(expr.Sampler060) {
+			t.Errorf("%s: got %s", sql, got)
+		}
+	}
+}
+
 func TestALongRangeFrameKeepsItsDistance(t *testing.T) {
 	dataset := eventsOf("copies: {type: integer, min: 0, max: 3999999999}")
 	rows := rowsOf(dataset, "1,100", "1,3900000000", "2,100", "2,2900000000")

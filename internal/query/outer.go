@@ -183,6 +183,13 @@ func combine(statement *Statement, parts []*Plan) *Plan {
 	s, first := statement.bound, parts[0]
 	p := planOfParts(s, parts)
 	outer := s.Compile(func(a *tree.Aggregate) int { return parts[slices.Index(s.Aggregates, a)].Scan.Groups() }, s.pauser.count)
+	if outer.MayRound {
+		groups := map[*tree.Aggregate][]tree.Row{}
+		for i, part := range parts {
+			groups[s.Aggregates[i]] = part.result.KeysAlone()
+		}
+		s.CheckRounding(outer.Rules, func(a *tree.Aggregate) []tree.Row { return groups[a] }, s.pauser.count)
+	}
 	if p.rules.Inherit(outer.Rules); outer.AddsNoise {
 		p.rules.ChangedIn(expr.Sampler050)
 	}

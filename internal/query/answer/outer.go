@@ -93,7 +93,7 @@ func (r *result) rows(added int) []tree.Row {
 	rows := make([]tree.Row, 0, r.groups)
 	empty := r.takenForEmpty()
 	for group := range r.groups {
-		if r.loadKeys(group); !r.PassesGroupTests(r.values) || r.RuledOut != nil && r.RuledOut[group] || empty[group] {
+		if r.loadKeys(group); !r.isListed(group) || empty[group] {
 			continue
 		}
 		r.loadAggregates(group)
@@ -109,6 +109,26 @@ func (r *result) rows(added int) []tree.Row {
 		}
 		row.Occupied = r.PicksRows() && !r.mayBeEmpty(int32(group))
 		rows = append(rows, row)
+	}
+	return rows
+}
+
+// isListed takes the group whose keys are loaded.
+func (r *result) isListed(group int) bool {
+	return r.PassesGroupTests(r.values) && (r.RuledOut == nil || !r.RuledOut[group])
+}
+
+// KeysAlone returns the rows that an outer query could see, with NULL for all that is noisy.
+func (s *Select) KeysAlone() (rows []tree.Row) {
+	r := s.newKeys()
+	for group := range r.groups {
+		if r.loadKeys(group); r.isListed(group) {
+			row := tree.Row{Values: make([]expr.Value, len(r.Columns))}
+			for i, o := range r.Columns {
+				row.Values[i] = o.Value.Eval(r.values)
+			}
+			rows = append(rows, row)
+		}
 	}
 	return rows
 }

@@ -29,13 +29,15 @@ type result struct {
 	digits []int // its group in each dimension
 }
 
+// newKeys returns a result that can load only keys.
+func (s *Select) newKeys() *result {
+	return &result{Select: s, groups: s.Groups(), values: make([]expr.Value, s.FirstSlot()+s.Slots), digits: slices.Repeat([]int{-1}, len(s.Dimensions))}
+}
+
 // newResult takes the noisy totals, by statistic and group.
 func (s *Select) newResult(noises []privacy.Noise, noisy [][]privacy.Int128) *result {
-	r := &result{
-		Select: s, noises: noises, groups: s.Groups(), estimators: make([]estimator, len(s.Aggregates)),
-		values: make([]expr.Value, s.FirstSlot()+s.Slots), ranges: make([]expr.Range, s.FirstSlot()+s.Slots),
-		digits: slices.Repeat([]int{-1}, len(s.Dimensions)),
-	}
+	r := s.newKeys()
+	r.noises, r.estimators, r.ranges = noises, make([]estimator, len(s.Aggregates)), make([]expr.Range, len(r.values))
 	for i, a := range s.Aggregates {
 		r.estimators[i] = newEstimator(a, noises, noisy)
 	}

@@ -59,7 +59,9 @@ func BindPublic(statement *syntax.Select, dataset *schema.Dataset, audience memo
 	b.query.Outer = b.selection(statement, nil)
 	b.compute(b.query.Outer)
 	program := b.query.Compile(nil, spent)
-	b.spend(syntax.Nowhere, program.Steps)
+	if b.spend(syntax.Nowhere, program.Steps); program.MayRound {
+		b.query.CheckRounding(program.Rules, nil, spent)
+	}
 	return program
 }
 

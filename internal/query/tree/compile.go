@@ -21,6 +21,8 @@ type compiler struct {
 
 	isOuter   bool // see Query.Compile
 	addsNoise bool // see Program
+	mayRound  bool // see Program
+	rehearses bool // see Query.CheckRounding
 }
 
 func (cc *compiler) spend(offset, steps int) {
@@ -101,8 +103,9 @@ type formula struct {
 	*expr.Node
 	noise noise
 	casts []expr.TextCast // to be checked on each row
-	// checker, unless it is nil, is to check each value against what every digit would give.
+	// checker, unless it is nil, is to check the values of some parts against what every digit would give.
 	checker *compiler
+	checked []*expr.Node
 }
 
 func (cc *compiler) compile(l *layout, expressions ...*Expr) []formula {
@@ -125,8 +128,11 @@ func (cc *compiler) compile(l *layout, expressions ...*Expr) []formula {
 		if f.Node = typer.Bind(e); f.Folded.Wrong || f.Folded.Long || f.Find(outgrowsFraction) != nil && cc.rules.Mends(expr.Sampler060) {
 			syntax.Refuse(syntax.Unsupported, e.Offset, "this needs more than 18 digits: shorten its constants")
 		}
-		if cc.checkCasts(*f, l.known); f.Rounds && f.Op != expr.Variable && !cc.isOuter { // nothing may fail once the job is paid for
-			f.checker = cc
+		cc.checkCasts(*f, l.known)
+		if parts := roundingParts(f.Node, isNoisy); parts != nil && (!cc.isOuter || cc.rehearses) { // nothing may fail once the job is paid for
+			f.checker, f.checked = cc, parts
+		} else if parts != nil {
+			cc.mayRound = true
 		}
 		if f.Op == expr.Variable {
 			f.noise = l.noises[f.Reads]
@@ -139,6 +145,21 @@ func (cc *compiler) compile(l *layout, expressions ...*Expr) []formula {
 		}
 	}
 	return formulas
+}
+
+// roundingParts returns the largest parts of an expression that have no noise, and that may go on in floats.
+func roundingParts(n *expr.Node, isNoisy func(*expr.Node) bool) (parts []*expr.Node) {
+	if !n.Rounds || n.Op == expr.Variable {
+		return nil
+	} else if n.Find(isNoisy) == nil {
+		return []*expr.Node{n}
+	}
+	for _, arg := range n.Args {
+		if arg.Op != expr.Constant {
+			parts = append(parts, roundingParts(arg, isNoisy)...)
+		}
+	}
+	return parts
 }
 
 func outgrowsFraction(n *expr.Node) bool { return len(n.Args) > 0 && n.MayPass(1<<62) }
@@ -170,21 +191,24 @@ func (f formula) on(values []expr.Value) expr.Value {
 	for _, cast := range f.casts {
 		cast.Check(values)
 	}
-	result := f.Eval(values)
-	if f.checker != nil {
-		f.checker.checkRounding(f.Node, result, values)
+	for _, part := range f.checked {
+		f.checker.checkRounding(part, values)
 	}
-	return result
+	return f.Eval(values)
 }
 
-// checkRounding refuses a query if going on in floats can have changed its result for a public row.
-func (cc *compiler) checkRounding(n *expr.Node, result expr.Value, values []expr.Value) {
+// checkRounding refuses a query if going on in floats can have changed its result for a public row, or for a group's keys.
+func (cc *compiler) checkRounding(n *expr.Node, values []expr.Value) {
 	if cc.recheckSteps > maxOuterSteps {
 		return // an older sampler's job goes on
 	}
-	_, doubt := n.Recheck(result, Row{Values: values}.Intervals())
+	since := uint32(expr.Sampler060)
+	if cc.isOuter {
+		since = expr.Sampler070
+	}
+	_, doubt := n.Recheck(n.Eval(values), Row{Values: values}.Intervals())
 	cc.spent(n.Size + doubt.Work)
-	if cc.recheckSteps += n.Size + doubt.Work; (doubt.Wrong || cc.recheckSteps > maxOuterSteps) && cc.rules.Mends(expr.Sampler060) {
+	if cc.recheckSteps += n.Size + doubt.Work; (doubt.Wrong || cc.recheckSteps > maxOuterSteps) && cc.rules.Mends(since) {
 		syntax.Refuse(syntax.Unsupported, n.Offset, "this needs more than 18 digits, and rounding could put a row on the wrong side of a boundary: ROUND its parts, or compute with floats")
 	}
 }

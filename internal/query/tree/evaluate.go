@@ -38,6 +38,8 @@ type Program struct {
 	Joint bool
 	// AddsNoise says that it adds the intervals of several counts or sums.
 	AddsNoise bool
+	// MayRound says that it needs CheckRounding.
+	MayRound bool
 	// ReadsAcrossRows says that it aggregates or numbers the rows of a result, so that a group without patients can matter.
 	ReadsAcrossRows bool
 	// Rules has the samplers that changed what it computes.
@@ -60,10 +62,25 @@ type stepCompiler struct{ *compiler }
 
 // Compile prepares the query's Outer, given the number of rows that each Aggregate will have.
 func (q *Query) Compile(rows func(*Aggregate) int, spent func(steps int)) *Program {
-	b := &stepCompiler{&compiler{rules: &expr.Rules{Sampler: q.sampler}, spent: spent, steps: maxSteps, isOuter: true}}
+	return q.compile(&compiler{rules: &expr.Rules{Sampler: q.sampler}, spent: spent, steps: maxSteps, isOuter: true}, rows)
+}
+
+// CheckRounding refuses a query if going on in floats could change what its Outer makes of keys or public rows. Once the job is paid for, that would be too late.
+// So it runs the Outer now, on rows that have each group's keys and no totals. All rows stay where noise would choose among them.
+func (q *Query) CheckRounding(rules *expr.Rules, groups Results, spent func(steps int)) {
+	syntax.RefuseOnlyIf(func() bool { return rules.Mends(expr.Sampler070) }, func() {
+		cc := &compiler{rules: rules, spent: spent, steps: maxSteps, isOuter: true, rehearses: true}
+		p := q.compile(cc, func(a *Aggregate) int { return len(groups(a)) })
+		spent(p.Steps)
+		p.Run(groups)
+	})
+}
+
+func (q *Query) compile(cc *compiler, rows func(*Aggregate) int) *Program {
+	b := &stepCompiler{cc}
 	last := b.stepOf(q.Outer.Input, rows)
 	items := b.project(last, q.Outer.expressions())
-	p := &Program{MostRows: last.rows, Steps: last.work, Cells: last.cells, Joint: last.joint, AddsNoise: b.addsNoise, Rules: b.rules, Run: last.run}
+	p := &Program{MostRows: last.rows, Steps: last.work, Cells: last.cells, Joint: last.joint, AddsNoise: b.addsNoise, MayRound: b.mayRound, Rules: b.rules, Run: last.run}
 	for i, item := range items {
 		p.Columns = append(p.Columns, ProgramColumn{q.Outer.Items[i].Name, item.Node, item.noise != exact, shownBy(q.Outer.Items[i].Expr)})
 	}
@@ -188,7 +205,7 @@ func (cc *stepCompiler) filterStep(r *Relation, s, input *step) {
 	s.work += s.rows * test.Size
 	s.run = func(results Results) (rows []Row) {
 		for _, row := range input.run(results) {
-			if test.on(row.Values).IsTrue() {
+			if test.on(row.Values).IsTrue() || cc.rehearses && isNoisy(test) {
 				rows = append(rows, row)
 			}
 		}
@@ -215,13 +232,17 @@ func (cc *stepCompiler) topStep(r *Relation, s, input *step) {
 	if !r.onlySorts() {
 		s.choosesBy(sorted.keys...)
 	}
+	skip, limit := r.Skip, r.Limit
+	if cc.rehearses && isNoisy(sorted.keys...) {
+		skip, limit = 0, syntax.NoLimit
+	}
 	if s.work += s.rows * sorted.steps(); len(r.Partition) == 0 {
-		s.rows = min(s.rows, r.Limit)
+		s.rows = min(s.rows, limit)
 	}
 	s.run = func(results Results) (rows []Row) {
 		for partition := range sorted.split(input.run(results)) {
-			partition = partition[min(r.Skip, len(partition)):]
-			for _, row := range partition[:min(r.Limit, len(partition))] {
+			partition = partition[min(skip, len(partition)):]
+			for _, row := range partition[:min(limit, len(partition))] {
 				rows = append(rows, row.Row)
 			}
 		}
