@@ -8,7 +8,7 @@ in the vault until it was full. It also sent all of them before any job could ru
 ## The design
 
 1. **A replica keeps every entry that is not noted as shipped.** The newest 32 MiB are in memory, and each savepoint puts the rest in the replica's store. A new leader continues the vault's log from them.
-2. **A snapshot is sent a few parts at a time, from one export.** A part that fails is sent again under the same name. After the last part, the leader lists them all before any record may name them.
+2. **A snapshot is sent a few parts at a time, from one export.** A part that fails is sent again under the same name, and so is a chunk. After the last part, the leader lists them all before any record may name them.
 3. **A leader deletes the parts of abandoned snapshots,** which needs no write, and so works in a full vault.
 4. **A leader gives up a snapshot that it can do without,** if the vault can be read and has taken neither its next part nor the record for 10 seconds. Rule 3 then frees the room.
 

@@ -170,3 +170,20 @@ func TestAStoreThatLacksAnUnshippedEntryShipsASnapshot(t *testing.T) {
 		m.runFor(time.Minute).expectAllShipped()
 	}
 }
+
+func TestAChunkWhoseRepliesAreLostLeavesOneFile(t *testing.T) {
+	m := startShipping(t)
+	m.files.refuses = func(name string, _ int) bool {
+		if strings.Contains(name, "log/") {
+			m.files.content[name] = []byte("landed")
+		}
+		return strings.Contains(name, "log/")
+	}
+	for range 20 {
+		m.log()
+		m.runFor(time.Second)
+	}
+	if chunks := m.files.namesIn("log/"); len(chunks) != 1 {
+		t.Errorf("the vault has %d chunks", len(chunks))
+	}
+}

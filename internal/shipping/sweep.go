@@ -26,7 +26,8 @@ type sweeps struct {
 
 // sweep lists the snapshots at the start of a term, and then for as long as there is reason to.
 func (l *leader) sweep() {
-	if l.isSwept && !l.failed || !l.isFree(l.sweeping) || l.strays != nil && l.led-l.listedAt < sweepPatience {
+	isDue := !l.isSwept || l.failed || l.sweeping.failures > 0
+	if !isDue || !l.isFree(l.sweeping) || l.strays != nil && l.led-l.listedAt < sweepPatience {
 		return
 	}
 	var own []string

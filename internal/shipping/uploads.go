@@ -1,6 +1,9 @@
 package shipping
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A snapshot that is maxSnapshotAge old is replaced if anything has been logged since. So what a
 // machine has forgotten, such as the seed of a stored answer, leaves the vault within a day.
@@ -11,6 +14,7 @@ type draft struct {
 	snapshot   *Snapshot // nil while the first is being uploaded
 	from       uint64    // the index of the snapshot, even then
 	chunkBytes uint64
+	sealingTo  uint64 // the index at which the last chunk that was tried ends
 	tail       run // it starts where the chunks end, and ends at the last applied entry unless that takes too much memory
 }
 
@@ -131,14 +135,16 @@ func (l *leader) needsSnapshot() bool {
 		!d.snapshot.At.is(l.history.Applied) && l.passed(maxSnapshotAge, time.UnixMilli(d.snapshot.UnixMillis))
 }
 
-// seal moves the start of the tail to a chunk.
+// seal moves the start of the tail to a chunk. It repeats the very chunk that has failed, since each try may leave a file.
 func (l *leader) seal() {
 	d, count, size := l.draft, 0, 0
-	for ; count < len(d.tail.links) && size < l.Sizes.File; count++ {
+	most := cmp.Or(d.tail.countThrough(d.sealingTo), len(d.tail.links))
+	for ; count < most && size < l.Sizes.File; count++ {
 		size += d.tail.links[count].size()
 	}
 	end, chunk := d.tail.positionAfter(count), &Chunk{Entries: entriesOf(d.tail.links[:count])}
 	name := l.Group.chunkName(d.tail.start, end)
+	d.sealingTo = end.Index
 	l.start(&l.sealing, func(files Files) error { return files.Put(name, encode(chunk)) }, func() {
 		d.chunkBytes += uint64(size)
 		d.tail.dropThrough(end.Index)
