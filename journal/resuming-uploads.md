@@ -37,3 +37,9 @@ Its listing fails if L has deleted anything. So L must also be paused, just betw
 The record then lacks files until the leader's next check replaces them, which is at most 30 seconds and one snapshot later. Data is lost only if a majority of the group's disks is lost in that time too.
 
 No rule can close that gap. Only a swap of the record can fence W, a full vault takes no swap, and a paused upload has the same files as a failed one.
+
+## The answers of an attach
+
+The catalog's leader copies all earlier answers in the order of their keys, and only it knew how far it had got. So each change of leader began the copying again.
+It now notes the last key in the vault after every 8,192 answers, with the version of the catalog at which the backfill began.
+The note is written only once the vault has confirmed every pack up to that key. Whatever makes the vault lose those starts another backfill, under another version, which passes over the note.
