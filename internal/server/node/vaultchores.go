@@ -96,7 +96,8 @@ func (n *node) backfiller(ctx context.Context) chore {
 			return nil
 		}
 		if started != view.Vault.BackfillStarted {
-			answers, rows, logs, started = n.answers.NewBackfill(), vault.Stretch{}, newLogCheck(), view.Vault.BackfillStarted
+			started = view.Vault.BackfillStarted
+			answers, rows, logs = n.answers.NewBackfill(started), vault.Stretch{}, newLogCheck()
 			vocabularies, mender = n.vocabularies.NewVaultKeeper(), vault.Mender{}
 		}
 		if !rows.IsLast && started != view.Vault.Attached {

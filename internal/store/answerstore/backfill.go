@@ -1,7 +1,9 @@
 package answerstore
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -68,17 +70,44 @@ func (s *Store) copyFromNodes(ctx context.Context, keys []recordKey, silent sile
 
 // A Backfill copies all of the cluster's answers to the vault, in order of time. It is for one goroutine.
 type Backfill struct {
-	store *Store
-	last  []byte // the key up to which that is done
+	store   *Store
+	heading []byte // of its note
+	last    []byte // the key up to which that is done
 }
 
-// NewBackfill returns one that starts with the oldest answer.
-func (s *Store) NewBackfill() *Backfill { return &Backfill{store: s} }
+const (
+	// backfillNote is the vault's file by which another node carries on. It has a Backfill's heading, and then its last.
+	backfillNote = "scrub/backfill"
+	pagesPerNote = 4
+)
 
-// Run returns nil once the vault has every readable answer that was stored before its first call.
+// NewBackfill returns one that goes on from where any other with the same number has got to.
+func (s *Store) NewBackfill(number uint64) *Backfill {
+	return &Backfill{store: s, heading: binary.BigEndian.AppendUint64(nil, number)}
+}
+
+func (b *Backfill) readNote(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, packTimeout)
+	defer cancel()
+	note, _, err := b.store.config.Vault.Get(ctx, backfillNote)
+	if last, isOwn := bytes.CutPrefix(note, b.heading); err == nil && isOwn && len(last) == keyBytes {
+		b.last = last
+	}
+	if vault.IsLost(err) {
+		return nil
+	}
+	return err
+}
+
+// Run returns nil once the vault has every readable answer that was stored before the first call of any Backfill with its number.
 // After an error, the next call carries on. The caller names the nodes that have no answer which the others lack.
 func (b *Backfill) Run(ctx context.Context, unneeded []transport.NodeID) error {
-	for more := true; more; {
+	if b.last == nil {
+		if err := b.readNote(ctx); err != nil {
+			return err
+		}
+	}
+	for pages, more := 1, true; more; pages++ {
 		var page []recordKey
 		silent := silence{}
 		page, more = b.nextPage(ctx, silent)
@@ -94,6 +123,11 @@ func (b *Backfill) Run(ctx context.Context, unneeded []transport.NodeID) error {
 		}
 		if more {
 			b.last = page[len(page)-1].appendTo(nil)
+		}
+		if more && pages%pagesPerNote == 0 {
+			noting, cancel := context.WithTimeout(ctx, packTimeout)
+			_ = b.store.config.Vault.Put(noting, backfillNote, slices.Concat(b.heading, b.last)) // it only saves time
+			cancel()
 		}
 	}
 	return nil

@@ -58,7 +58,7 @@ func TestABackfillCopiesEveryOlderAnswer(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	c.put(1, 2*pageKeys+10)
 	c.attach()
-	backfill := c.stores[1].NewBackfill()
+	backfill := c.stores[1].NewBackfill(1)
 	c.isolate(3, true)
 	if err := backfill.Run(t.Context(), nil); !errors.Is(err, ErrUnavailable) {
 		t.Fatalf("without the only copies of some answers: %v", err)
@@ -78,6 +78,25 @@ func TestABackfillCopiesEveryOlderAnswer(t *testing.T) {
 		if !packed[key.recordKey()] {
 			t.Fatalf("the vault lacks %v", key)
 		}
+	}
+}
+
+func TestAnotherNodeCarriesOnABackfillButNotAnEarlierOne(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.put(1, pagesPerNote*pageKeys+10)
+	c.attach()
+	copiedBy := func(store *Store, number uint64) (answers int) {
+		for name, err := range c.vault.List(t.Context(), "answers/") {
+			must(t, errors.Join(err, c.vault.Delete(t.Context(), name)))
+		}
+		c.eventually("it has finished", func() bool { return store.NewBackfill(number).Run(t.Context(), nil) == nil })
+		missing, err := CheckVault(t.Context(), c.vault, c.list())
+		must(t, err)
+		return len(c.answers) - missing.Count
+	}
+	first, second, later := copiedBy(c.stores[1], 1), copiedBy(c.stores[2], 1), copiedBy(c.stores[2], 2)
+	if first != len(c.answers) || second != 10 || later != len(c.answers) {
+		t.Errorf("the backfills copied %d, %d and %d answers", first, second, later)
 	}
 }
 
