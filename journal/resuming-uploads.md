@@ -20,6 +20,7 @@ Otherwise, as in a store that 0.6.0 wrote, the leader sends a snapshot.
 Rule 3 is the only new deletion. It must never delete a part of a snapshot that a record names, now or later. A leader L deletes a snapshot's parts only if all of these hold:
 
 - L may replace the record, and neither that record nor L's own draft or upload has the snapshot.
+- Either that record has an entry of L's own term, or L's calls have kept failing and it can't ship.
 - Two listings show the same highest part, and L has led for 10 seconds between them. At most 250 ms are counted between two of its turns, so a pause does not count.
 - After the second listing, its highest part is marked as an inner one, or is as large as 0.6.0 made only those. So the snapshot is unfinished, and no record has named it yet.
 
@@ -32,7 +33,7 @@ Only the snapshot's own writer W could still finish it, and name it.
 
 A group that was rolled back while the true one still runs has two leaders, but that too ends with the first entry that either ships.
 
-What is left is a group that has shipped nothing in L's term, because it is idle or the vault is full. W must wake, finish its upload, list its parts and land its swap, all before it hears of the new term.
+What is left is a group that can ship nothing in L's term, as in a full vault. W must wake, finish its upload, list its parts and land its swap, all before it hears of the new term.
 Its listing fails if L has deleted anything. So L must also be paused, just between reading the highest part and its first deletion, for all that time. A writer of release 0.6.0 makes no such listing, so there W's pause is enough.
 The record then lacks files until the leader's next check replaces them, which is at most 30 seconds and one snapshot later. Data is lost only if a majority of the group's disks is lost in that time too.
 

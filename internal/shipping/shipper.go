@@ -148,7 +148,7 @@ func (s *Shipper) Savepoint() {
 // Lead starts a term as leader. It inherits a logged fence, or an outage would let the group spend again.
 func (s *Shipper) Lead() {
 	s.leader = &leader{Shipper: s, unchecked: s.Env.HasVault(), fence: s.history.Fence, notedFence: s.history.Fence}
-	s.leader.unguarded = s.history.Applied.GetIndex()
+	s.leader.unguarded, s.leader.inherited = s.history.Applied.GetIndex(), s.history.Applied.GetIndex()
 }
 
 // Follow ends it. Calls that are under way may still land.

@@ -70,7 +70,7 @@ func (l *leader) giveUpIfStuck() {
 		return
 	}
 	l.endSending()
-	l.isSwept = false
+	l.isSwept, l.uploadFault = false, ""
 }
 
 func (l *leader) endSending() {

@@ -187,3 +187,20 @@ func TestAChunkWhoseRepliesAreLostLeavesOneFile(t *testing.T) {
 		t.Errorf("the vault has %d chunks", len(chunks))
 	}
 }
+
+func TestALeaderThatCanShipSweepsOnlyOnceItHasFencedTheOthers(t *testing.T) {
+	m := startOld(t).runFor(time.Minute)
+	m.log()
+	m.isBesideOld, m.now = true, m.runFor(time.Second).now.Add(maxSnapshotAge)
+	m.runFor(40 * time.Millisecond)
+	if m = m.copy(); m.files.snapshotCount() != 2 {
+		t.Fatal("no snapshot was under way")
+	}
+	m.shipper.leader.restsUntil = time.Hour
+	if m.runFor(time.Minute); m.files.snapshotCount() != 2 {
+		t.Error("the earlier leader could still have named its snapshot")
+	}
+	if m.log(); m.runFor(time.Minute).files.snapshotCount() != 1 {
+		t.Error("its parts are still there")
+	}
+}

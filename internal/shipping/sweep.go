@@ -17,16 +17,17 @@ const sweepPatience = 10 * time.Second
 
 // sweeps is what a leader knows of other snapshots than its own.
 type sweeps struct {
-	sweeping chore
-	isSwept  bool // the last listing left nothing to do
+	inherited uint64 // the index of the last entry before the leader's term
+	sweeping  chore
+	isSwept   bool // the last listing left nothing to do
 	// strays has the numbers of the parts that the last listing showed, by their stem and in order.
 	strays   map[string][]int
 	listedAt time.Duration // the leader's led
 }
 
-// sweep lists the snapshots at the start of a term, and then for as long as there is reason to.
+// sweep begins once a record has fenced all earlier leaders. Only a leader that can't ship, as in a full vault, goes ahead without that.
 func (l *leader) sweep() {
-	isDue := !l.isSwept || l.failed || l.sweeping.failures > 0
+	isDue := l.failed || !l.isSwept && l.known.GetHead().GetIndex() > l.inherited
 	if !isDue || !l.isFree(l.sweeping) || l.strays != nil && l.led-l.listedAt < sweepPatience {
 		return
 	}
@@ -39,7 +40,8 @@ func (l *leader) sweep() {
 	}
 	earlier, record, epoch, isSwept := l.strays, *l.known, l.history.Epoch, true
 	var strays map[string][]int
-	l.start(&l.sweeping, func(files Files) error {
+	l.sweeping.running = true
+	l.call(func(files Files) error {
 		names, err := files.List(l.Group.snapshotFolder())
 		strays = partsByStem(names)
 		for _, stem := range slices.Sorted(maps.Keys(strays)) {
@@ -54,7 +56,13 @@ func (l *leader) sweep() {
 			}
 		}
 		return err
-	}, func() { l.strays, l.listedAt, l.isSwept = strays, l.led, isSwept })
+	}, func(err error) { // a failure shows no outage, since no reply waits for a sweep
+		if l.sweeping.running = false; err != nil {
+			l.sweeping.failedAt = l.now
+			return
+		}
+		l.strays, l.listedAt, l.isSwept = strays, l.led, isSwept
+	})
 }
 
 // mayNeed reports whether some parts are of a record's snapshot, or of an older one. Only trimming knows which of those are reused.

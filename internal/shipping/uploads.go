@@ -15,7 +15,7 @@ type draft struct {
 	from       uint64    // the index of the snapshot, even then
 	chunkBytes uint64
 	sealingTo  uint64 // the index at which the last chunk that was tried ends
-	tail       run // it starts where the chunks end, and ends at the last applied entry unless that takes too much memory
+	tail       run    // it starts where the chunks end, and ends at the last applied entry unless that takes too much memory
 }
 
 func (l *leader) isDraftReady() bool {
