@@ -22,11 +22,17 @@ A steady scan is *bunched* if it has a filter, and all of its measures are count
 
 1. **No read of the table is issued while an earlier write's address is unknown.** A bunch's reads come before its own writes, and after the fence that ends the bunch before it. That is what the fence after each row gave.
 2. **No branch follows a row.** The comparisons take the same instructions for any slots.
-3. **A row adds a sixteenth of a bunch.** With a filter, rows go through [a queue whose start is secret](failing-rows.md#time) and uniform modulo 128, and so modulo 16. So one more row does not change how the
-   others are likely to fall into bunches. A scan with no filter has no such queue. There one row could move all later ones out of step with their bunches, so it keeps a fence for each row, and its 25 ns.
+3. **A row adds a sixteenth of a bunch.** With a filter, rows go through [a queue whose start is secret](failing-rows.md#time) and uniform modulo 128, and so modulo 16. Each later tile also begins with a fresh number of
+   empty entries, below 16. So how one tile's rows fall into bunches is independent of all other tiles, and one more row changes nothing in the law of other windows' times. In its own window it passes one row on
+   from each tile to the next, as in any scan. A scan with no filter has no such queue. There one row could move all later ones out of step with their bunches, so it keeps a fence for each row, and its 25 ns.
 4. **A row can also make its bunch wait for one read,** from the core's second cache. That is 4 to 7 ns with a miss of the first address cache, by the processors' manuals, and the bunch's other work hides a part of it.
    A table of over 256 KB still pays 20 ns more, for the shared cache.
 5. **The table is kept as warm.** A batch of 128 rows takes a quarter as long, and reads a 128th of the table in place of a 32nd. Each tile still reads a quarter of it.
+
+### A second reading
+
+Point 3 first had only the queue's one secret start. Then the rows before the added one and those after it each have the same law as without it, but not their sum, since one phase decides both. If pairs of stray rows
+were quicker within a bunch than across two, a million of them would have made that visible. The fresh draw for each tile is the mend, and costs 15 ns a tile.
 
 ## Measured
 

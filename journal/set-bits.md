@@ -12,6 +12,21 @@ so that is at most three times the tallest lane's. At 4 ns a gate, **the shift i
 Heights don't always fall so fast, so a node [adds up its tiers' gates](bugs/lanes-moved.md), and takes its jitter for a third of that sum.
 It is for a whole patient, however many days they have, since one row can change the bits of a whole lane. It follows from the public classes, and from no shape.
 
+## Quick gates
+
+The shift is a part of a slab's *time*, and 4 ns a gate is only a bound on that. It is about right for a circuit that waits for memory, and six times too much for a merge. So with AVX-512 a node takes a closer bound, if that is less:
+
+| Work | It counts as |
+|---|---|
+| A gate of an exchange, or of a pass over at least a tile of rows | 1.5 ns. They were measured at 0.35 to 0.65 on a busy Zen 5, and a Zen 4 takes two thirds longer. |
+| Any other gate: of few rows, a lookup or a histogram | 4 ns |
+| Each vector that is read from a plane or written to one, and each vector of scratch memory | 4 ns more |
+
+A circuit with over 8 MB of scratch memory may wait for memory in any gate, so it keeps 4 ns for all. So do the other kernels. The bound follows from the circuit and the processor, and no price changes.
+
+With 400 runnable threads on 32 cores, the jobs of the cohort mix took 0.26 to 0.94 of the closer bound in their two tallest tiers, where most of the sum lies. The circuits that wait for memory, and so keep the old bound, took 0.46 to 1.02 of that.
+One small circuit took 1.5 times the closer bound in its only slab of the tallest tier, with cold caches, and 0.7 in the middle tiers.
+
 ## Paying on all days is too dear
 
 All jobs together could fit a reserve, if each job's (*d*/*s*)²/2 were in proportion to its part of all the budget of all days. A patient with one kept day bounds that reserve: 1% of a day's cap, or 1% of `patient_share` × ρ if that is more.

@@ -20,6 +20,10 @@ func (s *scatterCounter) addQueued(w *worker, t *totals) {
 	for i, queue := range queues {
 		copy(queue, waiting(t, i))
 	}
+	if t.used && s.kernels.isBunched { // so that how this tile's rows fall into bunches is independent of all other tiles
+		clear(slots[t.queued:][:bunchRows])
+		t.queued += w.dither(bunchRows)
+	}
 	for first := 0; first < w.chunks*chunkRows; first += stepRows {
 		rows, ahead, kept := min(stepRows, w.chunks*chunkRows-first), w.takeShare(first), 0
 		for i, queue := range queues {

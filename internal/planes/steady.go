@@ -8,6 +8,9 @@ type scatters struct {
 	sums, moments         func(table []uint64, slots, values []uint32, p *packing, ahead []*vector)
 }
 
+// bunchRows share a fence in a bunched scatter.
+const bunchRows = 16
+
 // A steady scatter reads its whole table once in so many batches. Bunched ones are four times as quick.
 const warmBatches, warmBunchedBatches = 32, 128
 
