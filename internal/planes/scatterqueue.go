@@ -22,6 +22,7 @@ func (s *scatterCounter) addQueued(w *worker, t *totals) {
 	}
 	if t.used && s.kernels.isBunched { // so that how this tile's rows fall into bunches is independent of all other tiles
 		clear(slots[t.queued:][:bunchRows])
+		clear(values[t.queued:][:bunchRows])
 		t.queued += w.dither(bunchRows)
 	}
 	for first := 0; first < w.chunks*chunkRows; first += stepRows {

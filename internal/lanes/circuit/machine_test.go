@@ -241,3 +241,30 @@ func TestWipeLeavesNoBitOfAHandedRow(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyGatesThatNeedNoMemoryWeighLess(t *testing.T) {
+	weights := func(rows int, use func(b *Builder, x Value) Value) (closer, gates int64) {
+		b := NewBuilder()
+		b.Count(0, use(b, b.Input(0, rows, 12)), Yes)
+		c := b.Build()
+		if c.Weight(AVX2) != c.Gates || c.Weight(Portable) != c.Gates {
+			t.Errorf("slower kernels weigh a circuit of %d gates as %d", c.Gates, c.Weight(AVX2))
+		}
+		return c.Weight(AVX512), c.Gates
+	}
+	sorted := func(b *Builder, x Value) Value { return b.Sort(x).Key }
+	if closer, gates := weights(100, sorted); closer < gates*3/8 || closer > gates/2 {
+		t.Errorf("a sort of %d gates weighs %d", gates, closer)
+	}
+	for name, c := range map[string]struct {
+		rows int
+		use  func(*Builder, Value) Value
+	}{
+		"a filter": {100, (*Builder).NonZero}, "a sort beyond the caches": {5000, sorted},
+		"one row": {1, func(b *Builder, x Value) Value { return b.OneHot(Yes, x, 999) }},
+	} {
+		if closer, gates := weights(c.rows, c.use); closer != gates {
+			t.Errorf("%s has %d gates, and weighs %d", name, gates, closer)
+		}
+	}
+}

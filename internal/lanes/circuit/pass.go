@@ -50,6 +50,7 @@ type emitter struct {
 	free             []uint32
 	temporaries      uint32 // in this pass
 	most             uint32 // in any
+	planeVectors     int64  // that all passes prefetch from planes, or write to them
 }
 
 var nothing = wire{node: -1}
@@ -81,12 +82,14 @@ func (e *emitter) emit(stage int32) *pass {
 			e.compute(t.node, &e.nodes[t.node])
 			continue
 		}
-		e.load(t.from)
+		if e.load(t.from); t.to.plane != 0 {
+			e.planeVectors += int64(st.rows)
+		}
 		e.instruct(kernel.Store, e.at(t.to), operand{})
 		e.expect(t.from, -1)
 	}
 	e.pass.code, e.pass.prefetches = spread(e.prefetches, e.code), len(e.prefetches) > 0
-	e.prefetches = e.prefetches[:0]
+	e.prefetches, e.planeVectors = e.prefetches[:0], e.planeVectors+int64(len(e.prefetches)*st.rows)
 	e.most = max(e.most, e.temporaries)
 	return e.pass
 }

@@ -9,6 +9,9 @@ import (
 // Idle machines may keep one of so many parts of the memory for columns, beside it.
 const idleMachineParts = 16
 
+// kernels are those of every machine. A job's jitter relies on that.
+var kernels = circuit.Available()[0]
+
 // A machine is one core's working memory. It keeps bits of the slabs that it ran, until it is wiped.
 type machine struct {
 	*circuit.Machine
@@ -40,7 +43,7 @@ func (p *machines) take() *machine {
 	defer p.mutex.Unlock()
 	p.busy++
 	if len(p.idle) == 0 {
-		return &machine{Machine: circuit.NewMachine(circuit.Available()[0]), era: p.era}
+		return &machine{Machine: circuit.NewMachine(kernels), era: p.era}
 	}
 	m := p.idle[len(p.idle)-1]
 	p.idle[len(p.idle)-1] = nil

@@ -134,7 +134,7 @@ type worker struct {
 	err     error
 }
 
-// run takes its jitter from the gates of one slab of each tier. Those leave out the marks that are made, all of which it holds before it begins.
+// run takes its jitter from the weight of one slab of each tier. That leaves out the marks that are made, all of which it holds before it begins.
 func (r *run) run(ctx context.Context, sets []*Set, jitterFor func(gates int64) time.Duration) (worked time.Duration, _ error) {
 	shared, ofTiers := r.store.config.Admission, int64(0)
 	for _, set := range sets {
@@ -145,7 +145,7 @@ func (r *run) run(ctx context.Context, sets []*Set, jitterFor func(gates int64) 
 			return 0, err
 		}
 		defer r.addShifts(set, marks, markers)()
-		ofTiers = max(ofTiers, r.gatesOfTiers(set, markers)) // since a patient is in one set
+		ofTiers = max(ofTiers, r.weightOfTiers(set, markers)) // since a patient is in one set
 	}
 	gates := r.job.FinishingGates()
 	for _, one := range r.shifts {
@@ -175,9 +175,9 @@ func (r *run) run(ctx context.Context, sets []*Set, jitterFor func(gates int64) 
 	return work.Worked, err
 }
 
-func (r *run) gatesOfTiers(set *Set, markers []lanes.Marker) (gates int64) {
+func (r *run) weightOfTiers(set *Set, markers []lanes.Marker) (gates int64) {
 	for i, tier := range set.shape {
-		gates += r.job.GatesWith(tier.Heights, markers[i])
+		gates += r.job.WeightWith(tier.Heights, markers[i], kernels)
 	}
 	return gates
 }

@@ -159,6 +159,14 @@ func TestBothEnginesAgreeWhereverSlabsAreKept(t *testing.T) {
 	}
 }
 
+func weightMakingMarks(job *lanes.Job, heights []int) int64 {
+	var all []int
+	for position := range job.Marks() {
+		all = append(all, position)
+	}
+	return job.WeightWith(heights, must(job.Marker(heights, all)), kernels)
+}
+
 // On a short range, the tall tiers are equally dear.
 func TestTheJitterCoversOneLaneOfEveryTier(t *testing.T) {
 	t.Parallel()
@@ -174,7 +182,7 @@ func TestTheJitterCoversOneLaneOfEveryTier(t *testing.T) {
 		return 0
 	}))
 	for _, tier := range set.shape {
-		moved += r.job.GatesOf(tier.Heights)
+		moved += weightMakingMarks(r.job, tier.Heights)
 	}
 	if moved += 3 * r.job.FinishingGates(); hidden < moved || hidden > moved+2 {
 		t.Errorf("the jitter hides one lane of %d gates, and a patient can change one of %d", hidden, moved)
@@ -346,7 +354,7 @@ func TestAJobsJitterIsForAllOfItsGatesUnlessItFindsMarks(t *testing.T) {
 	}
 	var making, finding int64
 	for _, tier := range sets[0].shape {
-		making, finding = making+compiled.GatesOf(tier.Heights), finding+compiled.GatesWith(tier.Heights, lanes.Marker{})
+		making, finding = making+weightMakingMarks(compiled, tier.Heights), finding+compiled.WeightWith(tier.Heights, lanes.Marker{}, kernels)
 	}
 	all, withMarks := privacy.MovedGates(making, compiled.FinishingGates()), privacy.MovedGates(finding, compiled.FinishingGates())
 	if want := []int64{all, all, withMarks}; !slices.Equal(gates, want) || withMarks >= all {
