@@ -226,6 +226,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [A zone's loss and return, under cohort jobs](a-zone-returns.md)
 - [Heavy and light users on one node](neighbours.md)
 - [The hot leader's one core](hot-leader.md)
+- [A charge on 40 shards](a-charge-on-40-shards.md)
 - [A second copy of a swap that stalls](second-copy-of-a-swap.md)
 - [The hot leader became slower than in 0.3.0](hot-leader-regression.md)
 - [Direct forwarding against batching relays](relays.md)

@@ -45,7 +45,7 @@ Each needs Q to be unable to learn of A from the index. Only the first has been 
 - The proof needs a cut of five minutes, and Q waits only seconds. Waiting four minutes, as [a booted machine](rollback-or-reboot.md) does, would give 409 after any shorter cut.
   It would also delay by that much every job whose index and one other shard are away, to spare an analyst who gave two requests one ID. That is a choice.
 - Only a shard's leader speaks for it. A minority of P's replicas that Q can reach is not asked.
-- P sends A's ID when it has logged A, or up to 5 ms for each shard later, once its last such message is acknowledged. A cut in that time loses an ID that an earlier message could have carried.
+- P sends A's ID when it has logged A, or up to 5 ms for each shard later, once its last such message is acknowledged. From 8 shards up, it may then wait up to 0.4 s more for a job's message and entry to travel with. A cut in that time loses an ID that an earlier message could have carried.
 - If the index is in reach and has missed A, Q asks only P, and only if it has noticed that they were apart. That lasts until P has caught the index up.
 - An index [tells a home that an ID is free](swamping-the-vault.md#a-jobs-wait-for-a-distant-vault) before its vault has the claim. If it is restored without that, the ID is open to another request while P is out of reach and has not told it again.
   If most of its replicas are rolled back to just the vault's head, no restore follows, and nobody tells it again. Each request pays in both cases.
