@@ -114,11 +114,6 @@ func (db *DB) Open(id uint64) (core.Store, *pb.SnapshotMetadata, error) {
 	db.mutex.Lock()
 	defer db.mutex.Unlock()
 	db.open[id], db.committed[id] = s, at.GetIndex()
-	db.tasks.Go(func() {
-		if err := s.findKeys(); err != nil {
-			db.fail(err)
-		}
-	})
 	return s, at, nil
 }
 

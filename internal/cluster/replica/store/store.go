@@ -40,34 +40,14 @@ type Store struct {
 	frozen      atomic.Pointer[overlay] // not nil during a commit, and never changed
 	committing  sync.WaitGroup
 
-	// Most keys that are looked up are new job IDs. Two filters keep those from the
+	// Most keys that are looked up are new job IDs. Filters keep those from the
 	// overlays and from Pebble, where a miss costs more the more has been stored.
-	written filter                 // keys set since the store was opened
-	found   atomic.Pointer[filter] // keys that it had then; nil until they are read
-}
-
-// findKeys runs in the background, so that a restart does not wait for it.
-func (s *Store) findKeys() error {
-	iterator, err := s.db.pebble.NewIter(&pebble.IterOptions{LowerBound: prefix(s.id, tagPair), UpperBound: prefix(s.id, tagEnd)})
-	if err != nil {
-		return err
-	}
-	found := new(filter)
-	for more := iterator.First(); more; more = iterator.Next() {
-		if s.db.closing.Load() {
-			return iterator.Close()
-		}
-		found.add(hashKey(iterator.Key()[prefixBytes:]))
-	}
-	if err := iterator.Close(); err != nil {
-		return err
-	}
-	s.found.Store(found)
-	return nil
+	written filter     // keys set since the store was opened
+	kinds   [256]*kind // nil until a key of that kind is missed
 }
 
 func (s *Store) Get(key []byte) []byte {
-	if found, hash := s.found.Load(), hashKey(key); found != nil && !s.written.mayHave(hash) && !found.mayHave(hash) {
+	if hash := hashKey(key); s.kinds[kindOf(key)].lacks(hash) && !s.written.mayHave(hash) {
 		return nil
 	}
 	if _, value, ok := s.recent.Get(string(key)); ok {
@@ -87,6 +67,9 @@ func (s *Store) Get(key []byte) []byte {
 		value = bytes.Clone(value)
 	}
 	check(errors.Join(err, iterator.Close()))
+	if value == nil {
+		s.noteMiss(kindOf(key))
+	}
 	return value
 }
 
