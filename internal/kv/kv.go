@@ -23,6 +23,11 @@ type Store interface {
 	Range(start, end []byte) iter.Seq2[[]byte, []byte]
 }
 
+// A ReaderAhead is a Store that can fetch the keys in [start, end) from its disk in the background. Only speed depends on that.
+type ReaderAhead interface {
+	ReadAhead(start, end []byte)
+}
+
 // Memory is a Store for tests and simulations.
 type Memory map[string][]byte
 

@@ -16,7 +16,7 @@ import (
 // buckets leaves no older entry in memory, so a journal of the last sweep is enough to restart from.
 //
 // Most hashes that are looked up are of new keys. Each bucket has a filter that answers for
-// those. It is built when the bucket or a neighbour is first used, so a restart reads nothing but the journal.
+// those. It is built when the bucket or a neighbour is first used, so a restart waits for nothing but the journal.
 type index struct {
 	store  kv.Store
 	prefix byte
@@ -56,6 +56,10 @@ type bucket struct {
 
 func openIndex(store kv.Store, prefix byte, shape shape, count uint64) index {
 	x := index{store: store, prefix: prefix, shape: shape, buckets: make([]bucket, shape.bucketCount), found: map[uint64][]uint64{}}
+	if disk, readsAhead := store.(kv.ReaderAhead); readsAhead {
+		x.readAhead(disk, tagJournal, x.journalSlots(), min(count, x.sweep()))
+		x.readAhead(disk, tagBucket, x.bucketCount, count)
+	}
 	x.count = (count - min(count, x.sweep())) / x.entriesPerPage * x.entriesPerPage
 	for x.count < count {
 		x.journal = store.Get(x.journalKey())
@@ -67,15 +71,29 @@ func openIndex(store kv.Store, prefix byte, shape shape, count uint64) index {
 	return x
 }
 
-// journalKey names the page of the next entry. Pages take turns in enough slots for one sweep.
-func (x *index) journalKey() []byte {
-	slot := x.count / x.entriesPerPage % (x.sweep()/x.entriesPerPage + 1)
-	return binary.BigEndian.AppendUint16([]byte{x.prefix, tagJournal}, uint16(slot))
+// readAhead has some entries fetched, which lie evenly under so many keys. The first few thousand jobs
+// after a power cut need them all, and would otherwise wait for one read of the disk after another.
+func (x *index) readAhead(disk kv.ReaderAhead, tag byte, keys, entries uint64) {
+	const mostReaders = 8
+	readers := min(mostReaders, entries/spanEntries)
+	for i := range readers {
+		disk.ReadAhead(x.key(tag, keys*i/readers), x.key(tag, keys*(i+1)/readers))
+	}
 }
 
-func (x *index) bucketKey(number uint64) []byte {
-	return binary.BigEndian.AppendUint16([]byte{x.prefix, tagBucket}, uint16(number))
+func (x *index) key(tag byte, number uint64) []byte {
+	return binary.BigEndian.AppendUint16([]byte{x.prefix, tag}, uint16(number))
 }
+
+// journalSlots are enough for one sweep. The journal's pages take turns in them.
+func (s shape) journalSlots() uint64 { return s.sweep()/s.entriesPerPage + 1 }
+
+// journalKey names the page of the next entry.
+func (x *index) journalKey() []byte {
+	return x.key(tagJournal, x.count/x.entriesPerPage%x.journalSlots())
+}
+
+func (x *index) bucketKey(number uint64) []byte { return x.key(tagBucket, number) }
 
 // bucketOf uses the half of a hash that does not choose its block in a filter.
 func (x *index) bucketOf(hash uint64) uint64 { return (hash >> 32) * x.bucketCount >> 32 }

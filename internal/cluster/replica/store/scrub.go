@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,6 +20,7 @@ const (
 	scrubStretch = 5 * time.Millisecond
 	// scrubRestFactor leaves most of a core, and of the disk, to jobs.
 	scrubRestFactor = 3
+	tableSuffix     = ".sst"
 )
 
 // Scrub reads everything that is stored, and returns the first damage. Old
@@ -38,12 +40,14 @@ func (db *DB) Scrub(ctx context.Context) error {
 		return classify(err)
 	}
 	for _, name := range names {
-		pagecache.Drop(db.options.FS, db.options.FS.PathJoin(db.path, name))
+		if !strings.HasSuffix(name, tableSuffix) { // jobs need a table until its turn comes
+			pagecache.Drop(db.options.FS, db.options.FS.PathJoin(db.path, name))
+		}
 	}
 	levels, err := db.pebble.SSTables()
 	for _, table := range slices.Concat(levels...) {
 		if err == nil {
-			err = rested(func() error { return db.scrubTable(ctx, table.BackingSSTNum.String()+".sst") })
+			err = rested(func() error { return db.scrubTable(ctx, table.BackingSSTNum.String()+tableSuffix) })
 		}
 	}
 	for next := prefix(0, 0); next != nil && err == nil; {
@@ -54,7 +58,9 @@ func (db *DB) Scrub(ctx context.Context) error {
 
 // scrubTable also covers filters and deleted keys, which no iterator reads.
 func (db *DB) scrubTable(ctx context.Context, name string) error {
-	file, err := db.options.FS.Open(db.options.FS.PathJoin(db.path, name))
+	path := db.options.FS.PathJoin(db.path, name)
+	pagecache.Drop(db.options.FS, path)
+	file, err := db.options.FS.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil // it was compacted; if it is missed instead, scrubValues fails
 	}

@@ -97,6 +97,15 @@ func (s *Store) Range(start, end []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
+// ReadAhead leaves any fault to the read that needs the keys.
+func (s *Store) ReadAhead(start, end []byte) {
+	own := s.key[:prefixBytes]
+	lower, upper := slices.Concat(own, start), slices.Concat(own, end)
+	s.db.tasks.Go(func() {
+		_ = merge(s.db.pebble, lower, upper, nil, func(_, _ []byte) bool { return !s.db.closing.Load() })
+	})
+}
+
 // writes copies the overlays' keys between two bounds. It must come before Pebble is read, so
 // that a commit that ends in between is seen twice and not never.
 func (s *Store) writes(lower btreemap.LowerBound[string], upper btreemap.UpperBound[string]) map[string][]byte {
