@@ -37,6 +37,7 @@ type lane struct {
 	drained     chan struct{} // if not nil, closed when the queue is next taken
 	links       []*link       // open connections, oldest first
 	writing     bool          // the writer has been started
+	endDial     func()        // of the writer's last, which it ends only until the peer's machine has answered
 }
 
 // offer queues a frame. If there is no room it returns a channel that closes
@@ -131,11 +132,35 @@ func (l *lane) connect() (*link, error) {
 	if link := l.newest(); link != nil {
 		return link, nil
 	}
-	link, err := l.dial()
-	if accepted := l.newest(); accepted != nil {
-		return accepted, nil
+	for {
+		ctx, cancel := context.WithCancel(l.peer.transport.ctx)
+		l.mutex.Lock()
+		if l.endDial = cancel; len(l.links) > 0 {
+			cancel()
+		}
+		l.mutex.Unlock()
+		link, err := l.dial(ctx)
+		isInterrupted := ctx.Err() != nil && l.peer.transport.ctx.Err() == nil
+		cancel()
+		if newest := l.newest(); newest != nil {
+			return newest, nil
+		}
+		if err == nil || !isInterrupted {
+			return link, err
+		}
 	}
-	return link, err
+}
+
+// interruptDials follows each new connection. A dial from before a cut was healed waits up
+// to two seconds to try again, and meanwhile its lane would send nothing to a peer that is up.
+func (p *peer) interruptDials() {
+	for _, l := range p.lanes {
+		l.mutex.Lock()
+		if l.endDial != nil {
+			l.endDial()
+		}
+		l.mutex.Unlock()
+	}
 }
 
 func (l *lane) newest() *link {

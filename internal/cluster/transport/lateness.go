@@ -35,14 +35,14 @@ func (t *Transport) ownLateness() int64 {
 	return t.lateness.Load()
 }
 
-// Slow reports whether a node, which may be this one, wakes much later than most.
+// Slow reports whether a node, which may be this one, wakes much later than most, or has just returned from a long silence.
 // It should be given no new work that another can do.
 func (t *Transport) Slow(node NodeID) bool {
 	if node == t.self {
 		return t.isTooLate(t.ownLateness())
 	}
 	p := t.knownPeer(node)
-	return p != nil && t.isTooLate(p.lateness.Load())
+	return p != nil && (t.isTooLate(p.lateness.Load()) || p.returning.Load() > 0)
 }
 
 func (t *Transport) isTooLate(lateness int64) bool {

@@ -90,16 +90,16 @@ func (t *Transport) accept(k *link) error {
 	return nil
 }
 
-func (l *lane) dial() (*link, error) {
-	dialled, err := l.peer.transport.dial(l.peer.node, byte(l.index), &l.patience)
+func (l *lane) dial(ctx context.Context) (*link, error) {
+	dialled, err := l.peer.transport.dial(ctx, l.peer.node, byte(l.index), &l.patience)
 	if err == nil {
 		l.attach(dialled)
 	}
 	return dialled, err
 }
 
-// dial opens a link for a lane, and sets the patience for the next handshake.
-func (t *Transport) dial(node NodeID, lane byte, patience *time.Duration) (*link, error) {
+// dial opens a link for a lane, and sets the patience for the next handshake. The context does not cover the handshake.
+func (t *Transport) dial(ctx context.Context, node NodeID, lane byte, patience *time.Duration) (*link, error) {
 	address := t.address(node)
 	if address == "" {
 		return nil, errNoAddress
@@ -108,7 +108,7 @@ func (t *Transport) dial(node NodeID, lane byte, patience *time.Duration) (*link
 	if t.isLossless() {
 		timeout = greetTimeout
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	socket, err := t.config.Dial(ctx, address)
 	if err != nil {
@@ -154,6 +154,7 @@ func (l *lane) attach(k *link) {
 	l.peer.certificate.Store(k.ConnectionState().PeerCertificates[0])
 	l.peer.toldLateness.Store(-1) // either node may have restarted
 	l.hear(0)
+	l.peer.interruptDials()
 	reading := t.spawn(func() {
 		defer context.AfterFunc(t.ctx, k.close)()
 		err := l.read(k)

@@ -22,6 +22,7 @@ const (
 	warnedBeats    = 3  // the same after a warning, of which the first may be cut short
 	downBeats      = 20 // of silence before the peer counts as down
 	hangUpBeats    = 80 // of silence before dialling anew, as TCP's retries grow minutes apart
+	returnBeats    = 60 // for which a peer is slow after that, since it has to connect to every other node
 	// One connection can die while the others live, so each lane also owes a sign of life of its own.
 	lanePingBeats   = 40
 	laneHangUpBeats = 160
@@ -37,8 +38,9 @@ type liveness struct {
 	justHeard  atomic.Bool  // and in the last pingBeats
 	unanswered atomic.Int64 // bytes that have arrived since something was queued
 	down       atomic.Bool
-	quiet      atomic.Bool // see Silent
-	warnedOf   atomic.Bool // another node has found it quiet since something arrived
+	quiet      atomic.Bool  // see Silent
+	returning  atomic.Int64 // how many of returnBeats are left
+	warnedOf   atomic.Bool  // another node has found it quiet since something arrived
 
 	// Only the monitor uses these.
 	idleBeats                    int // since something arrived
@@ -200,6 +202,9 @@ func (p *peer) beat() {
 	for _, lane := range p.lanes {
 		lane.beat(awaiting)
 	}
+	if !p.isSilent() && p.returning.Load() > 0 {
+		p.returning.Add(-1)
+	}
 	if p.heard.Swap(false) {
 		p.idleBeats, p.silentBeats, p.beatsWarned = 0, 0, 0
 		p.justHeard.Store(true)
@@ -243,6 +248,7 @@ func (p *peer) followSilence() {
 		t.config.Logger.Info("a node has stopped answering", "peer", p.node)
 	}
 	if p.silentBeats%hangUpBeats == 0 {
+		p.returning.Store(returnBeats)
 		for _, lane := range p.lanes {
 			lane.hangUp()
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -179,4 +180,30 @@ func TestACallEndsAtItsLimitIfNothingMoves(t *testing.T) {
 	if _, err := network.Node(1).CallWithin(t.Context(), 10*time.Millisecond, 2, transport.Block, nil); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("got %v", err)
 	}
+}
+
+// After a cut, a dial waits for its next try long after the peer could be reached.
+func TestADialThatHangsEndsWhenThePeerConnects(t *testing.T) {
+	t.Parallel()
+	network := transporttest.New(t, 2)
+	began, ended := make(chan struct{}), make(chan error, 1)
+	var first sync.Once
+	network.BeforeDial(func(ctx context.Context, from transport.NodeID) {
+		if from == 1 {
+			first.Do(func() {
+				close(began)
+				<-ctx.Done()
+				ended <- ctx.Err()
+			})
+		}
+	})
+	arrived := make(chan struct{})
+	network.Node(2).Handle(transport.Route, func(transport.NodeID, []byte) { close(arrived) })
+	network.Node(1).Send(2, transport.Route, []byte("waiting"))
+	<-began
+	network.Node(2).Send(1, transport.Route, []byte("back"))
+	if err := <-ended; !errors.Is(err, context.Canceled) {
+		t.Errorf("the dial ends with %v", err)
+	}
+	<-arrived
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"log/slog"
 	"testing"
 	"time"
 )
@@ -47,5 +48,25 @@ func TestANodeThatHearsMostZonesIsInTouchThoughOneIsLost(t *testing.T) {
 	}
 	if hearsOnly(2) {
 		t.Error("it hears only its own zone, and is in touch")
+	}
+}
+
+func TestANodeIsSlowForAWhileAfterALongSilence(t *testing.T) {
+	closed, cancel := context.WithCancel(t.Context())
+	cancel()
+	node := &Transport{config: Config{Logger: slog.New(slog.DiscardHandler)}, self: 1, ctx: closed, peers: map[NodeID]*peer{}}
+	p := node.peer(2)
+	for _, silence := range []int{downBeats, 2 * hangUpBeats} {
+		p.owed.Store(true)
+		for range silence {
+			p.beat()
+		}
+		slowBeats := 0
+		for p.hear(1); node.Slow(2); slowBeats++ {
+			p.beat()
+		}
+		if p.beat(); slowBeats != returnBeats*min(1, silence/hangUpBeats) {
+			t.Errorf("it is slow for %d beats after %d of silence", slowBeats, silence)
+		}
 	}
 }

@@ -87,7 +87,7 @@ func (p *peer) linksBesides(instance uint64) (others []*link) {
 
 // instanceAtAddress returns 0 if nothing answers there.
 func (t *Transport) instanceAtAddress(node NodeID) (instance uint64) {
-	k, err := t.dial(node, askInstance, new(dialTimeout))
+	k, err := t.dial(t.ctx, node, askInstance, new(dialTimeout))
 	if err != nil {
 		return 0
 	}

@@ -29,6 +29,7 @@ type Network struct {
 	connections map[transport.NodeID][]net.Conn // by either end
 	greeting    time.Duration
 	wrap        func(net.Conn) net.Conn
+	beforeDial  func(context.Context, transport.NodeID)
 }
 
 // New starts nodes 1 to count, and closes them when the test ends.
@@ -163,6 +164,13 @@ func (n *Network) Wrap(wrap func(net.Conn) net.Conn) {
 	n.wrap = wrap
 }
 
+// BeforeDial sets what a node's dials do first, which may block.
+func (n *Network) BeforeDial(action func(ctx context.Context, from transport.NodeID)) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.beforeDial = action
+}
+
 type silenceable struct {
 	net.Conn
 	readable time.Time
@@ -188,6 +196,11 @@ func (c silenceable) Read(buffer []byte) (int, error) {
 func (n *Network) dial(ctx context.Context, from transport.NodeID, address string) (net.Conn, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if before := n.beforeDial; before != nil {
+		n.mutex.Unlock()
+		before(ctx, from)
+		n.mutex.Lock()
+	}
 	for to, candidate := range n.addresses {
 		if candidate == address && !n.isolated[from] && !n.isolated[to] && !n.cut[[2]transport.NodeID{from, to}] {
 			connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
