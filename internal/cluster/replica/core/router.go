@@ -12,6 +12,9 @@ import (
 const (
 	unreachableTicks = 20 // of searching in vain
 	slowSearchTicks  = 4  // between rounds of questions after that
+	// A long search is idleSlowdown times slower once nothing has been sent to its group for demandTicks. A node that
+	// is cut off seeks every group, and its questions take detours. They would fill its core just when it returns.
+	demandTicks, idleSlowdown = 100, 10
 	// widestSearch bounds a round of questions to any nodes. If every node asked every other about each
 	// shard that is electing, a large cluster would have no time left to elect.
 	widestSearch    = 32
@@ -43,6 +46,7 @@ type route struct {
 	unconfirmedTicks int
 
 	searchTicks  int
+	demandTicks  int // left
 	waiting      [][]byte
 	waitingBytes int
 
@@ -74,6 +78,12 @@ func (r *Router) Send(group GroupID, payload []byte) {
 	r.mutex.Lock()
 	route := r.route(group)
 	leader, deliver := route.leader, route.deliver
+	if leader == 0 && route.demandTicks == 0 && route.searchTicks >= unreachableTicks {
+		r.ask(route)
+	}
+	if leader == 0 {
+		route.demandTicks = demandTicks
+	}
 	if leader == 0 && route.searchTicks < unreachableTicks && route.waitingBytes < maxWaitingBytes {
 		route.waiting = append(route.waiting, payload)
 		route.waitingBytes += len(payload)
@@ -145,17 +155,26 @@ func (r *Router) Tick() {
 			r.ask(route)
 		}
 	}
+	leads := len(r.routesTo(func(leader NodeID) bool { return leader == r.self })) > 0 // and so sends nothing to a shard that seems down
 	for _, route := range r.routesTo(func(leader NodeID) bool { return leader == 0 }) {
-		route.searchTicks++
+		route.searchTicks, route.demandTicks = route.searchTicks+1, max(0, route.demandTicks-1)
 		if route.searchTicks >= unreachableTicks {
 			route.waiting, route.waitingBytes = nil, 0
 		}
-		// A new leader announces itself to those who have asked.
-		if route.searchTicks%unreachableTicks == unreachableTicks/2 {
-			r.askEach(route, r.someNodes(route.searchTicks/unreachableTicks)) // a group stays on its old nodes until the wanted ones have joined it
-		} else if route.searchTicks%2 == 0 && route.searchTicks < unreachableTicks || route.searchTicks%slowSearchTicks == 0 {
-			r.ask(route)
+		if leads || route.demandTicks > 0 || route.searchTicks < unreachableTicks {
+			r.repeatSearch(route, route.searchTicks)
+		} else if route.searchTicks%idleSlowdown == 0 {
+			r.repeatSearch(route, unreachableTicks+route.searchTicks/idleSlowdown)
 		}
+	}
+}
+
+// repeatSearch asks what is due at some tick of a search. A new leader announces itself to those who have asked.
+func (r *Router) repeatSearch(route *route, tick int) {
+	if tick%unreachableTicks == unreachableTicks/2 {
+		r.askEach(route, r.someNodes(tick/unreachableTicks)) // a group stays on its old nodes until the wanted ones have joined it
+	} else if tick%2 == 0 && tick < unreachableTicks || tick%slowSearchTicks == 0 {
+		r.ask(route)
 	}
 }
 

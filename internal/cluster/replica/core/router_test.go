@@ -111,8 +111,8 @@ func TestALongSearchReachesEveryNodeOfALargeClusterAFewAtATime(t *testing.T) {
 	}
 	sent, asked := new(recorder), map[string]bool{}
 	router := NewRouter(1000, sent, Placement{0: {1, 2}}, func() []NodeID { return nodes }, func(GroupID) {})
-	router.Leader(0)
 	for range 10 * unreachableTicks {
+		router.Send(0, nil)
 		sent.lines = nil
 		if router.Tick(); len(sent.lines) > widestSearch {
 			t.Fatalf("%d nodes are asked at once", len(sent.lines))
@@ -123,5 +123,29 @@ func TestALongSearchReachesEveryNodeOfALargeClusterAFewAtATime(t *testing.T) {
 	}
 	if len(asked) != len(nodes) {
 		t.Errorf("%d nodes were asked", len(asked))
+	}
+}
+
+func TestALongSearchSlowsDownUntilSomethingIsSent(t *testing.T) {
+	router, sent := newTestRouter()
+	questionsIn := func(ticks int) int {
+		sent.lines = nil
+		for range ticks {
+			router.Tick()
+		}
+		return len(sent.lines)
+	}
+	router.Send(0, []byte("a"))
+	questionsIn(unreachableTicks)
+	eager := questionsIn(3 * unreachableTicks)
+	questionsIn(demandTicks)
+	if idle := questionsIn(3 * unreachableTicks * idleSlowdown); idle != eager {
+		t.Errorf("an idle search asks %d times where %d are due", idle, eager)
+	}
+	sent.lines = nil
+	router.Send(0, []byte("b"))
+	sent.expect(t, "ask 1", "ask 2")
+	if again := questionsIn(3 * unreachableTicks); again != eager {
+		t.Errorf("it asks %d times after a message, and had asked %d", again, eager)
 	}
 }
