@@ -137,10 +137,10 @@ func (b *Builder) NonZero(x Value) Value {
 func (b *Builder) OneHot(mask, x Value, count int) Value {
 	rows := commonRows(mask, x)
 	hot := []wire{mask.only()}
-	for bit := x.Width() - 1; bit >= 0; bit-- {
-		next := make([]wire, min(2*len(hot), (count-1)>>bit+1))
+	for bit := (x.Width() - 1) &^ 1; bit >= 0; bit -= 2 { // a gate takes two bits at once
+		next := make([]wire, min(4*len(hot), (count-1)>>bit+1))
 		for i := range next {
-			next[i] = b.gate(rows, A&B, hot[i/2], x.wires[bit].is(i%2 == 1), zero)
+			next[i] = b.gate(rows, A&B&C, hot[i/4], x.at(bit+1).is(i&2 != 0), x.at(bit).is(i&1 != 0))
 		}
 		hot = next
 	}
