@@ -86,7 +86,8 @@ func TestACohortPaysForJustTheDaysThatItReads(t *testing.T) {
 		if fmt.Sprint(drugs.First, drugs.Last) != c.drugs || plan.Days != paid {
 			t.Errorf("%s: reads drugs on %v, and pays for %v", c.condition, drugs, plan.Days)
 		}
-		first, last, err := statement.Days(ward)
+		span, err := statement.Days(ward)
+		first, last := span.First, span.Last
 		if isOpen := drugs.First == wardDays.First; err != nil || last == nil || *last != paid.Last || isOpen != (first == nil) || !isOpen && *first != paid.First {
 			t.Errorf("%s: without a range, got %v to %v, %v", c.condition, first, last, err)
 		}

@@ -13,18 +13,27 @@ import (
 	"ration/internal/schema"
 )
 
-// Days returns the first and the last day that WHERE allows, or nil for an end
-// that it leaves open.
-func (s *Statement) Days(dataset *schema.Dataset) (first, last *day.Day, err error) {
+// A Span is the days that a statement's conditions allow.
+type Span struct {
+	// First and Last are nil for an end that they leave open.
+	First, Last *day.Day
+	// Reads has the days of each use of a table. It is nil if only an earlier release accepts the statement.
+	Reads []TableDays
+}
+
+// Days returns the statement's Span.
+func (s *Statement) Days(dataset *schema.Dataset) (span Span, err error) {
 	// The days name a request, and this may be the retry of one that an earlier release accepted.
 	// If it is not, Prepare refuses it.
 	for _, sampler := range []uint32{Sampler, expr.Sampler060, expr.Sampler050, expr.Sampler040, expr.Sampler010} {
-		first, last, err = s.Under(sampler).days(dataset)
+		if span, err = s.Under(sampler).span(dataset); sampler != Sampler {
+			span.Reads = nil
+		}
 		if _, refused := errors.AsType[*Error](err); !refused || s.tree.IsNew && sampler == expr.Sampler060 {
 			break
 		}
 	}
-	return first, last, err
+	return span, err
 }
 
 // DayColumns returns what WHERE must bound in the tables that the statement names, each once.
@@ -43,21 +52,32 @@ func (s *Statement) DayColumns(dataset *schema.Dataset) (names []string) {
 	return names
 }
 
-func (s *Statement) days(dataset *schema.Dataset) (first, last *day.Day, err error) {
+func (s *Statement) span(dataset *schema.Dataset) (_ Span, err error) {
 	if s, err = s.boundTo(dataset); err != nil {
-		return nil, nil, err
-	} else if s.bound.Outer != nil {
-		return s.daysOfParts()
+		return Span{}, err
 	}
 	defer syntax.Catch(s.tree.SQL, &err)
-	allowed := s.bound.allowedDays(nil)
-	if !IsOpenEnd(allowed.First) {
-		first = &allowed.First
+	parts := []*Statement{s}
+	if s.bound.Outer != nil {
+		parts = s.parts()
 	}
-	if !IsOpenEnd(allowed.Last) {
-		last = &allowed.Last
+	var span Span
+	first, last, hasFirst, hasLast := expr.LastDay, expr.FirstDay, true, true
+	for _, part := range parts {
+		days := part.bound.allowedDays(func(table int, days day.Range) { span.Reads = append(span.Reads, TableDays{table, days}) })
+		if a := part.bound.Aggregates[0]; !part.bound.needsProgram(a) {
+			span.Reads = append(span.Reads, TableDays{a.Input.Table.Position, days})
+		}
+		first, last = min(first, days.First), max(last, days.Last)
+		hasFirst, hasLast = hasFirst && !IsOpenEnd(days.First), hasLast && !IsOpenEnd(days.Last)
 	}
-	return first, last, nil
+	if hasFirst {
+		span.First = &first
+	}
+	if hasLast {
+		span.Last = &last
+	}
+	return span, nil
 }
 
 // An end in the outermost year of searchedDays comes from no test, or from one that recurs, such as one of the month.
@@ -66,23 +86,10 @@ var searchedDays = day.Range{First: day.Date(1899, 1, 1), Last: day.Date(2200, 1
 // IsOpenEnd reports whether an end of a range of Reads is one that the statement leaves open.
 func IsOpenEnd(end day.Day) bool { return end < day.Date(1900, 1, 1) || end > day.Date(2199, 12, 31) }
 
-// Reads returns the days that WHERE allows for each use of a table.
-func (s *Statement) Reads(dataset *schema.Dataset) (reads []TableDays, err error) {
-	if s, err = s.boundTo(dataset); err != nil {
-		return nil, err
-	}
-	defer syntax.Catch(s.tree.SQL, &err)
-	parts := []*Statement{s}
-	if s.bound.Outer != nil {
-		parts = s.parts()
-	}
-	for _, part := range parts {
-		days := part.bound.allowedDays(func(table int, days day.Range) { reads = append(reads, TableDays{table, days}) })
-		if a := part.bound.Aggregates[0]; !part.bound.needsProgram(a) {
-			reads = append(reads, TableDays{a.Input.Table.Position, days})
-		}
-	}
-	return reads, nil
+// Reads returns those of the statement's Span.
+func (s *Statement) Reads(dataset *schema.Dataset) ([]TableDays, error) {
+	span, err := s.span(dataset)
+	return span.Reads, err
 }
 
 // WrittenReads is Reads, but an end is open if it follows only from a column's declared bounds, as that of day < born + 365 * 65 does.
@@ -106,7 +113,7 @@ func (s *Statement) WrittenReads(dataset *schema.Dataset) ([]TableDays, error) {
 	return unbound.Reads(&loose)
 }
 
-// allowedDays tells reads, unless that is nil, of each table that a program reads.
+// allowedDays tells reads of each table that a program reads.
 func (s *boundStatement) allowedDays(reads func(table int, days day.Range)) day.Range {
 	if a := s.Aggregates[0]; s.needsProgram(a) {
 		request := s.requestToLower(a, searchedDays)

@@ -23,8 +23,8 @@ func TestWhereNarrowsTheDays(t *testing.T) {
 	} {
 		statement := must(Parse("SELECT COUNT(*) FROM visits WHERE " + c.where))
 		plan := must(Prepare(statement, schema.Of(clinic.Visits), clinic.Days, hugeRho))
-		first, last, err := statement.Days(schema.Of(clinic.Visits))
-		if implied := fmt.Sprint(first, last); plan.Days.String() != c.paying || plan.Scan.Days != plan.Days || implied != c.implied || err != nil {
+		span, err := statement.Days(schema.Of(clinic.Visits))
+		if implied := fmt.Sprint(span.First, span.Last); plan.Days.String() != c.paying || plan.Scan.Days != plan.Days || implied != c.implied || err != nil {
 			t.Errorf("%s: pays for %v and implies %s (%v), want %s and %s", c.where, plan.Days, implied, err, c.paying, c.implied)
 		}
 	}
@@ -32,7 +32,7 @@ func TestWhereNarrowsTheDays(t *testing.T) {
 
 func TestAConditionTooSlowToSearchAsksForTheRange(t *testing.T) {
 	statement := must(Parse("SELECT COUNT(*) FROM visits WHERE epiyear(visit_date) * 100 + epiweek(visit_date) BETWEEN 202651 AND 202702"))
-	if _, _, err := statement.Days(schema.Of(clinic.Visits)); err == nil || !strings.Contains(err.Error(), "give from and to") {
+	if _, err := statement.Days(schema.Of(clinic.Visits)); err == nil || !strings.Contains(err.Error(), "give from and to") {
 		t.Errorf("got %v", err)
 	}
 	if _, err := Prepare(statement, schema.Of(clinic.Visits), clinic.Days, hugeRho); err != nil {
@@ -41,8 +41,8 @@ func TestAConditionTooSlowToSearchAsksForTheRange(t *testing.T) {
 }
 
 func TestAQueryThatOnlySampler1AcceptsStillImpliesItsDays(t *testing.T) {
-	first, last, err := must(Parse("SELECT COUNT(*) FROM visits WHERE visit_date = '2027-01-05' AND SUBSTRING(diagnosis, '2') = '1'")).Days(schema.Of(clinic.Visits))
-	if got := fmt.Sprint(first, last); got != "2027-01-05 2027-01-05" || err != nil {
+	span, err := must(Parse("SELECT COUNT(*) FROM visits WHERE visit_date = '2027-01-05' AND SUBSTRING(diagnosis, '2') = '1'")).Days(schema.Of(clinic.Visits))
+	if got := fmt.Sprint(span.First, span.Last); got != "2027-01-05 2027-01-05" || err != nil {
 		t.Errorf("got %s (%v)", got, err)
 	}
 }

@@ -275,22 +275,3 @@ func (p *Plan) checkOuterSize() {
 	checkResultCells(p.outer.Program.MostRows, len(p.outer.Columns))
 	checkAnswerBytes(p.Work.AnswerBytes, p.outer.Program.MostRows)
 }
-
-// daysOfParts is Days for a bound statement that has an outer query.
-func (s *Statement) daysOfParts() (first, last *day.Day, err error) {
-	defer syntax.Catch(s.tree.SQL, &err)
-	first, last = new(expr.LastDay), new(expr.FirstDay)
-	for _, part := range s.parts() {
-		from, to, err := part.days(s.bound.dataset)
-		if err != nil {
-			return nil, nil, err
-		}
-		if first != nil && (from == nil || *from < *first) {
-			first = from
-		}
-		if last != nil && (to == nil || *to > *last) {
-			last = to
-		}
-	}
-	return first, last, nil
-}

@@ -52,8 +52,8 @@ func TestAJobPaysForAllOfItsParts(t *testing.T) {
 			}
 		}
 	}
-	if first, last, err := must(Parse(twoPeriods)).Days(dataset); err != nil || first.String() != "2026-12-20" || last.String() != "2027-01-12" {
-		t.Errorf("the days are %v to %v: %v", first, last, err)
+	if span, err := must(Parse(twoPeriods)).Days(dataset); err != nil || span.First.String() != "2026-12-20" || span.Last.String() != "2027-01-12" {
+		t.Errorf("the days are %v to %v: %v", span.First, span.Last, err)
 	}
 }
 

@@ -37,22 +37,22 @@ func withRange(
 	if !lacksRange(request) {
 		return request, false, nil
 	}
-	first, last, err := statement.Days(dataset.Schema)
+	span, err := statement.Days(dataset.Schema)
 	if err != nil {
 		return request, false, err
 	}
 	whole := request
-	if whole.From == apitypes.FromWhere && first != nil {
-		whole.From = *first
+	if whole.From == apitypes.FromWhere && span.First != nil {
+		whole.From = *span.First
 	}
-	if whole.To == apitypes.FromWhere && last != nil {
-		whole.To = *last
+	if whole.To == apitypes.FromWhere && span.Last != nil {
+		whole.To = *span.Last
 	}
 	hasFirst, hasLast := whole.From != apitypes.FromWhere, whole.To != apitypes.FromWhere
 	if stopsEarly := request.To == apitypes.FromWhere && readsClock(request); hasFirst != hasLast || hasLast && stopsEarly {
 		loaded := fixed
 		if fixed == nil {
-			loaded = loadedDays(dataset, statement, request)
+			loaded = loadedDays(dataset, statement, span.Reads, request)
 		}
 		if loaded != nil {
 			if followsLoads = true; !hasFirst {
@@ -79,11 +79,7 @@ func withRange(
 // loadedDays returns the range to which a statement's open ends are cut, or nil if it reads no dated table that has any day.
 // That ends where the first table runs out that would be read further. But it keeps each loaded day that the statement names,
 // so a job that needs such a day of a table that lacks it is refused.
-func loadedDays(dataset *catalog.Dataset, statement *query.Statement, request apitypes.JobRequest) *day.Range {
-	reads, err := statement.Reads(dataset.Schema)
-	if err != nil { // only an earlier release accepts it
-		return nil
-	}
+func loadedDays(dataset *catalog.Dataset, statement *query.Statement, reads []query.TableDays, request apitypes.JobRequest) *day.Range {
 	later := reads
 	if len(reads) > 1 && readsClock(request) {
 		later = readsYearsLater(dataset, statement, request)

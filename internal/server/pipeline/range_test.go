@@ -156,7 +156,10 @@ tables:
 		request.SQL = "SELECT COUNT(*) FROM clinic.visits WHERE " + test + " AND patient IN (SELECT patient FROM clinic.labs)"
 		statement, err := parse(request, nil)
 		f.must(err)
-		if got := loadedDays(f.catalog.View().Dataset("clinic"), statement, request); *got != want {
+		dataset := f.catalog.View().Dataset("clinic")
+		span, err := statement.Days(dataset.Schema)
+		f.must(err)
+		if got := loadedDays(dataset, statement, span.Reads, request); *got != want {
 			t.Errorf("%s reads %v, and not %v", test, got, want)
 		}
 	}
