@@ -32,3 +32,7 @@ A dry run needs a run's rows again only for spans, or to see which emptied days 
 ## What is left
 
 About a sixth more than 0.6.0, which is one keeper's reading and tallying of each table. The loader's samples of IDs take 3% of its time, and were left alone.
+So were the checksums of a vocabulary's pages, which a profile puts at 4% of planning concept sets: testing a page less often would let a damaged one give a wrong answer.
+
+Other loads are as fast as in 0.6.0, within this machine's noise. `bench/load` on 12 million visits took 21.4 to 28.0 s of the nodes' processor time, for 23.4 to 27.5 s, in three runs each.
+A night of 40 sources in `bench/feeds` took 9.4 and 10.6 s, for 9.7 and 13.1 s.

@@ -185,28 +185,38 @@ func (l *lostPath) report() *catalogpb.Entry {
 // repeatAtOnce is for a dataset whose files are whole, so it risks none of their rows, and no job that reads them.
 func (c *healer) repeatAtOnce(lost *lostPath, files RowFiles) error {
 	counted := c.View().Version
+	proposal, err := c.sequenceOf(lost, counted) // first, so that no file is spread in vain
+	if proposal == nil {
+		return err
+	}
 	if err := files.CopyAllFiles(c.ctx, lost.end); err != nil {
 		return err
 	}
+	if proposal, err = c.sequenceOf(lost, counted); proposal != nil {
+		_, err = c.commit(c.ctx, ClusterActor, proposal)
+	}
+	return err
+}
+
+// sequenceOf returns the proposal that takes a lost path, if its files were counted after a version. With no error, nil means that none can.
+func (c *healer) sequenceOf(lost *lostPath, counted uint64) (*catalogpb.Entry, error) {
 	entries, err := c.log().after(1, math.MaxInt)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	view := c.FirstView() // a View shares memory with those that follow it, so the steps are tried on one of its own
 	for _, encoded := range entries {
 		view = view.replay(decodeEntry(encoded))
 	}
-	if counted < view.lastRemoval || lost.stepFrom(view.DatasetByID(lost.end.ID)) == nil {
-		return errors.New("the nodes or the dataset changed while the files were copied")
+	if counted < view.lastRemoval || view.Vault != nil || lost.stepFrom(view.DatasetByID(lost.end.ID)) == nil {
+		return nil, errors.New("the nodes, the vault or the dataset changed meanwhile")
 	}
-	seen := view.Version
 	steps, err := lost.stepsAtOnce(c.ctx, view)
 	if err != nil {
 		c.config.Logger.Warn("a lost load must be made again", "dataset", lost.end.Schema.Name, "reason", err)
-		return nil
+		return nil, nil
 	}
-	_, err = c.commit(c.ctx, ClusterActor, &catalogpb.Entry{Seen: &seen, Change: &catalogpb.Entry_Sequence{Sequence: &catalogpb.Sequence{Steps: steps}}})
-	return err
+	return &catalogpb.Entry{Seen: new(view.Version), Change: &catalogpb.Entry_Sequence{Sequence: &catalogpb.Sequence{Steps: steps}}}, nil
 }
 
 // mostSequenceBytes bounds the steps of one proposal.

@@ -90,4 +90,6 @@ func TestALostLoadIsRegainedThoughTheOlderFilesAreWhole(t *testing.T) {
 	if got, err := count(t.Context(), cluster.Admin, days); err != nil || math.Abs(got-want) > 100 {
 		t.Fatalf("the count is %v, want %v: %v", got, want, err)
 	}
+	cluster.Restart(holder)
+	acknowledgeUntilHealthy(t, cluster)
 }
