@@ -46,9 +46,13 @@ func (s *s3Store) putInParts(ctx context.Context, name string, data []byte) (err
 	for piece := range slices.Chunk(data, s.partBytes) {
 		sum := sha256.Sum256(piece)
 		options := minio.PutObjectPartOptions{Sha256Hex: hex.EncodeToString(sum[:]), DisableContentSha256: true}
-		part, err := s.client.PutObjectPart(ctx, s.name, s.prefix+name, upload, len(parts)+1, bytes.NewReader(piece), int64(len(piece)), options)
-		if err != nil {
+		var part minio.ObjectPart
+		err := repeat(ctx, writeTries, func() (err error) {
+			part, err = s.client.PutObjectPart(ctx, s.name, s.prefix+name, upload, len(parts)+1, bytes.NewReader(piece), int64(len(piece)), options)
 			return translate(err)
+		})
+		if err != nil {
+			return err
 		}
 		parts = append(parts, minio.CompletePart{PartNumber: len(parts) + 1, ETag: part.ETag})
 	}

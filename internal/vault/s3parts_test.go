@@ -21,12 +21,12 @@ func TestALargeFileReachesS3InPartsAndLeavesNoneBehind(t *testing.T) {
 	const mostBytes = 5 << 20 // the least that S3 allows for a part
 	server := vaulttest.MinIO(t)
 	forward := httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "http", server }}
-	var failsSoon, isDown atomic.Bool
+	var failsSoon, failsOnce, isDown atomic.Bool
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Query().Get("partNumber") == "2" && failsSoon.Swap(false) {
 			isDown.Store(true)
 		}
-		if r.ContentLength > mostBytes || isDown.Load() {
+		if r.ContentLength > mostBytes || isDown.Load() || r.URL.Query().Get("partNumber") == "3" && failsOnce.Swap(false) {
 			panic(http.ErrAbortHandler)
 		}
 		forward.ServeHTTP(w, r)
@@ -48,7 +48,8 @@ func TestALargeFileReachesS3InPartsAndLeavesNoneBehind(t *testing.T) {
 		t.Fatalf("an upload that was cut short gave %v, and left the drafts %q", err, drafts)
 	}
 	expect(t, "deleting the draft", store.Delete(ctx, drafts[0]), nil)
-	expect(t, "writing", store.Put(ctx, "a/large", data), nil)
+	failsOnce.Store(true)
+	expect(t, "writing, though one part fails once", store.Put(ctx, "a/large", data), nil)
 	if read, _, err := store.Get(ctx, "a/large"); !bytes.Equal(read, data) {
 		t.Errorf("read %d bytes, %v", len(read), err)
 	}
