@@ -10,7 +10,8 @@ The answers were also poor. Jobs that asked together chose the same holder, and 
 All long scans of a group go to one of its holders, the *dispatcher*, which runs each itself or passes it to a partner. It is the first in the group's ranking that is up and not spared, so nodes agree on it without talking.
 
 - The dispatcher counts the scans that it has given each holder, and every reply says how many others that holder has, and its slowness. So it needs no question to find the least (1 + 2*n*) × slowness.
-- What a holder has said counts for 150 ms. After that it is asked before it gets a scan, and so is a dispatcher that has not been heard for as long. So a node that has died draws scans for 150 ms, and not until it is found silent.
+- A holder that has said nothing for 150 ms is asked before it gets a scan, but an idle partner gets one unasked for a second. A dispatcher is asked if it has not been heard for 250 ms. So one that has died draws scans for that long, and not until it is found silent.
+- While a job is charged, its node already puts that question, by the ways that the scan will take. It names no query.
 - A holder that was taken for idle still declines if it is not. One that lacks the slabs, or is stopping, turns the scan away unread. The dispatcher then tries the next.
 - A caller that has no dispatcher chooses by the same code, and then mostly has to ask everybody, as before. That is so during an upgrade, for a repeat, for a result of over 1 MiB, and where nodes hold several groups each.
 

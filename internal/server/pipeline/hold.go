@@ -25,7 +25,11 @@ func (s *Service) awaitRoom(asking, deciding context.Context, user *catalog.User
 	if err := s.lengthen(asking, deciding, user, p, request, t); err != nil {
 		return err
 	}
-	return s.enterCluster(asking, deciding, user, p, request, t)
+	err := s.enterCluster(asking, deciding, user, p, request, t)
+	if t.place != nil {
+		s.Rows.ExpectScan(p.dataset.ID)
+	}
+	return err
 }
 
 // awaitSlabs holds a job back until a build has ended, if it would need another.

@@ -38,6 +38,8 @@ type Rows interface {
 	AwaitSlabs(ctx context.Context, dataset uint32, days day.Range) bool
 	// FewHolders returns how many nodes hold each of a dataset's rows, or 0 unless that is at most half of the cluster.
 	FewHolders(dataset uint32) int
+	// ExpectScan prepares the way for a long scan while its job is charged. It reads no row, and does not wait.
+	ExpectScan(dataset uint32)
 	// DayRows returns the rows a day that one node is taken to scan for a job. It follows from public numbers alone.
 	DayRows(dataset uint32) int64
 	// Reachable is false if some day is known to have no copy that this node can use.

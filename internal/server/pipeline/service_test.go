@@ -155,6 +155,8 @@ func (f *fixture) ScanBytes(scan.Cost) int64 {
 
 func (f *fixture) DayRows(uint32) int64 { return f.dayRows.Load() }
 
+func (f *fixture) ExpectScan(uint32) {}
+
 func (f *fixture) FewHolders(uint32) int { return int(f.holders.Load()) }
 
 func (f *fixture) MustAwaitSlabs(uint32, day.Range) bool { return f.isBehind.Load() }

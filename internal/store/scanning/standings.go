@@ -12,8 +12,11 @@ import (
 )
 
 const (
-	// A node that has said nothing for standingLife is asked before it gets a scan, since it may have died.
-	standingLife = 150 * time.Millisecond
+	// A holder that has said nothing for standingLife is asked before it gets a scan, since it may be busy or dead.
+	// A dispatcher gives an idle partner one scan unasked for longer.
+	standingLife, partnerLife = 150 * time.Millisecond, time.Second
+	// A dispatcher that has died would swallow all scans, so it gets none unasked after dispatcherLife. Half of that is longer than most charges.
+	dispatcherLife = 250 * time.Millisecond
 	// A holder that may be better than the known ones has this long to answer, and less if one of those is idle.
 	answerPatience, patienceBesideIdle = 50 * time.Millisecond, 5 * time.Millisecond
 	// A holder that is spared, or slow, counts as having this many more scans for each core. So it gets none while another is idle.
@@ -50,10 +53,11 @@ type holder struct {
 
 // Candidates are the holders that could take one scan.
 type Candidates struct {
-	Nodes  []transport.NodeID
-	Cold   []transport.NodeID // those that would wait for its columns
-	Spared func(transport.NodeID) bool
-	Ask    func(transport.NodeID) Standing // runs on a goroutine of its own
+	Nodes       []transport.NodeID
+	Cold        []transport.NodeID // those that would wait for its columns
+	ArePartners bool               // and so get their long scans from this node
+	Spared      func(transport.NodeID) bool
+	Ask         func(transport.NodeID) Standing // runs on a goroutine of its own
 }
 
 // Pick returns the first of the holders on which a scan adds least to all waits, and whether that seems to have a free core.
@@ -101,30 +105,33 @@ func (c Candidates) compare(holders []*holder, now time.Time) (best *holder, riv
 		if slices.Contains(c.Cold, h.node) || isSpared && len(c.Cold) > 0 {
 			scans += coldScans
 		}
-		if h.isKnown(now) && h.IsUnready {
+		if c.knows(h, now) && h.IsUnready {
 			scans += unreadyCost
 		}
 		return (1 + 2*scans) * cmp.Or(h.Slowness, slowest, 1)
 	}
 	for _, h := range holders {
-		if h.isKnown(now) && (best == nil || cost(h) < cost(best)) {
+		if c.knows(h, now) && (best == nil || cost(h) < cost(best)) {
 			best = h
 		}
 	}
 	for _, h := range holders {
-		if !h.isKnown(now) && (best == nil || cost(h) < cost(best)) {
+		if !c.knows(h, now) && (best == nil || cost(h) < cost(best)) {
 			rivals = append(rivals, h)
 		}
 	}
 	return best, rivals
 }
 
-func (h *holder) isKnown(now time.Time) bool { return now.Sub(h.said) < standingLife }
+func (c Candidates) knows(h *holder, now time.Time) bool {
+	age := now.Sub(h.said)
+	return age < standingLife || c.ArePartners && h.given == 0 && age < partnerLife
+}
 
 // queue returns the holder's scans for each core, as far as they are known.
 func (h *holder) queue(now time.Time) int64 {
 	scans := h.given
-	if h.isKnown(now) {
+	if now.Sub(h.said) < standingLife {
 		scans += h.Scans
 	}
 	return scans / max(1, h.Cores)
@@ -148,11 +155,20 @@ func (s *Standings) Seen(node transport.NodeID) {
 	s.holder(node).seen = time.Now()
 }
 
-// Answers reports whether a node has just been seen, or else soon answers a question.
+// Expect asks a dispatcher now, without waiting, if Answers would soon have to.
+func (s *Standings) Expect(node transport.NodeID, ask func(transport.NodeID) Standing) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if h := s.holder(node); time.Since(h.seen) >= dispatcherLife/2 {
+		s.ask(h, ask, time.Now(), 0)
+	}
+}
+
+// Answers reports whether a dispatcher has just been seen, or else soon answers a question.
 func (s *Standings) Answers(ctx context.Context, node transport.NodeID, ask func(transport.NodeID) Standing) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for h, now := s.holder(node), time.Now(); now.Sub(h.seen) >= standingLife; {
+	for h, now := s.holder(node), time.Now(); now.Sub(h.seen) >= dispatcherLife; {
 		if wait := s.ask(h, ask, now, answerPatience); wait <= 0 || !s.await(ctx, wait) {
 			return false
 		}

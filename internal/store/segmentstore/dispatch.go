@@ -19,10 +19,10 @@ const (
 	mostDispatchedBytes = 1 << 20
 )
 
-// mayDispatch is false if many nodes hold several groups. One call, with one delay, then serves for all of those.
-func (g *gather) mayDispatch(p *placement) bool {
+// hasDispatchers is false if many nodes hold several groups. One call, with one delay, then serves for all of those.
+func (c *common) hasDispatchers(p *placement) bool {
 	nodes := len(p.Rankings[0])
-	return p.groups*p.Holders <= nodes+nodes/4 && g.cost.PartialBytes() <= mostDispatchedBytes && g.store.view().Allows(catalog.Release070)
+	return p.groups*p.Holders <= nodes+nodes/4 && c.view().Allows(catalog.Release070)
 }
 
 // forDispatchers divides a batch by its groups. Each part goes to the dispatcher of the node's team, among the group's first holders.
@@ -56,4 +56,27 @@ func (s *Store) teamOf(member transport.NodeID, holders []transport.NodeID) (tea
 func (s *Store) dispatch(ctx context.Context, request *segmentstorepb.ScanRequest) *segmentstorepb.ScanReply {
 	defer s.gathers.begin()()
 	return caller{store: s}.offer(ctx, request)
+}
+
+// ExpectScan is for a long job that is about to be charged. It finds out meanwhile whether the dispatchers are alive, by the
+// ways that the scan will take. It sends nothing of the job, and does not wait.
+func (s *Store) ExpectScan(id uint32) {
+	view := s.view()
+	dataset := view.DatasetByID(id)
+	if dataset == nil {
+		return
+	}
+	if p := s.placementOf(view, dataset); s.hasDispatchers(p) {
+		batches := s.forDispatchers(batch{buckets: bucketsOf(dataset)}, p, p.Holders)
+		for _, carried := range s.inCalls(batches, batchesPerCall(batches)) {
+			s.expect(encodeBatches(carried))
+		}
+	}
+}
+
+// expect asks the first batch's dispatcher, which asks those of the others.
+func (s *Store) expect(batches []*segmentstorepb.Batch) {
+	if batches[0].IsDispatched {
+		s.standings.Expect(transport.NodeID(batches[0].Node), s.askerOf(&segmentstorepb.ScanRequest{OnlyProgress: true, Batches: batches}))
+	}
 }

@@ -185,3 +185,32 @@ func TestAColdHolderLeavesAScanToAWarmOneAndWarmsItself(t *testing.T) {
 		}
 	}, allScansLong)
 }
+
+func TestAScanThatWasExpectedWaitsForNoQuestion(t *testing.T) {
+	simulate(t, 40, 1, func(c *cluster) {
+		c.fill()
+		asker := c.node(c.outsider(firstBucket)).store
+		var questions, reads atomic.Int64
+		c.intercept(func(call servedCall) (*segmentstorepb.ScanReply, error) {
+			if call.OnlyProgress {
+				questions.Add(1)
+			} else if call.readsRows() {
+				reads.Add(1)
+				call.serve = func() (*segmentstorepb.ScanReply, error) { return &segmentstorepb.ScanReply{Cores: 1}, nil }
+			}
+			return call.serve()
+		})
+		scan := func() { must(asker.Scan(asker.ctx, c.dataset(), 0, scanOf(oldDays))) }
+		scan()
+		time.Sleep(300 * time.Millisecond) // in which dispatchers are forgotten, but not their partners
+		reads.Store(0)
+		asker.ExpectScan(1)
+		if time.Sleep(100 * time.Millisecond); reads.Load() > 0 {
+			c.t.Error("rows were read before the scan")
+		}
+		questions.Store(0)
+		if scan(); questions.Load() > 0 || reads.Load() != int64(c.placement().groups) {
+			c.t.Errorf("the scan took %d questions and %d reads", questions.Load(), reads.Load())
+		}
+	}, byLoadAlone, func(c *cluster) { c.limits.firstClassRows = 25 })
+}

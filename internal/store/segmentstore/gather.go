@@ -88,8 +88,8 @@ func (g *gather) collect(ctx context.Context, buckets []bucketID) (unanswered []
 		batches, unassigned := g.assign(dataset, p, at, buckets, tried)
 		g.isPatient = round >= min(mostStuckCalls, p.Holders-1)
 		perCall := 1
-		if len(batches) > mostDirectCalls && round == 0 {
-			perCall = int(math.Sqrt(float64(len(batches))))
+		if round == 0 {
+			perCall = batchesPerCall(batches)
 		}
 		skipped, err := g.run(ctx, batches, perCall)
 		if err == nil {
@@ -191,7 +191,7 @@ func (g *gather) assign(
 			batches[i].buckets = append(batches[i].buckets, b)
 		}
 	}
-	mayDispatch := len(tried) == 0 && g.mayDispatch(p)
+	mayDispatch := len(tried) == 0 && s.hasDispatchers(p) && g.cost.PartialBytes() <= mostDispatchedBytes
 	var placed []batch
 	for _, one := range batches {
 		switch {
@@ -225,15 +225,29 @@ func (g *gather) run(ctx context.Context, batches []batch, perCall int) (skipped
 	for _, own := range those(batches, isOwn) {
 		calls.Go(bug.Contained(func() error { return note(g.scanHere(ctx, own)) }))
 	}
-	for carried := range slices.Chunk(slices.DeleteFunc(batches, isOwn), perCall) {
-		if carried[0].isDispatched { // so that the same few dispatchers don't pass on every job
-			relay := int(g.store.self) % len(carried)
-			carried[0], carried[relay] = carried[relay], carried[0]
-		}
+	for _, carried := range g.store.inCalls(slices.DeleteFunc(batches, isOwn), perCall) {
 		calls.Go(bug.Contained(func() error { return note(g.scanThrough(ctx, carried)) }))
 	}
 	err = calls.Wait()
 	return skipped, cmp.Or(context.Cause(ctx), err)
+}
+
+func batchesPerCall(batches []batch) int {
+	if len(batches) <= mostDirectCalls {
+		return 1
+	}
+	return int(math.Sqrt(float64(len(batches))))
+}
+
+// inCalls divides some batches among calls, and reorders them. Nodes differ in the dispatchers that they have pass the others on.
+func (c *common) inCalls(batches []batch, perCall int) (calls [][]batch) {
+	for carried := range slices.Chunk(batches, perCall) {
+		if relay := int(c.self) % len(carried); carried[0].isDispatched {
+			carried[0], carried[relay] = carried[relay], carried[0]
+		}
+		calls = append(calls, carried)
+	}
+	return calls
 }
 
 // scanThrough calls the node of the first batch, which passes the others on.

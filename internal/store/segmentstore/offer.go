@@ -57,6 +57,7 @@ func (c caller) offer(ctx context.Context, request *segmentstorepb.ScanRequest) 
 	s, first := c.store, request.Batches[0]
 	holders := scanning.Candidates{
 		Nodes: convert[transport.NodeID](append([]uint32{first.Node}, first.Substitutes...)), Spared: s.config.Spared, Ask: s.askerFor(request),
+		ArePartners: first.IsDispatched && transport.NodeID(first.Node) == s.self,
 	}
 	first.IsDispatched, first.Substitutes = false, nil
 	var haveDeclined []transport.NodeID
@@ -82,10 +83,13 @@ func (c caller) offer(ctx context.Context, request *segmentstorepb.ScanRequest) 
 // askerFor returns a function that asks a holder how well it could take a request's first batch. The question starts no scan.
 // So a holder that has just been lost costs no timeout, and no further pass with a longer delay.
 func (s *Store) askerFor(scan *segmentstorepb.ScanRequest) func(transport.NodeID) scanning.Standing {
-	request := &segmentstorepb.ScanRequest{
+	return s.askerOf(&segmentstorepb.ScanRequest{
 		OnlyProgress: true, Dataset: scan.Dataset, PinVersion: scan.PinVersion, Batches: []*segmentstorepb.Batch{{Buckets: scan.Batches[0].Buckets}},
 		NeedsSlabs: scan.NeedsSlabs, FirstDay: scan.FirstDay, LastDay: scan.LastDay,
-	}
+	})
+}
+
+func (s *Store) askerOf(request *segmentstorepb.ScanRequest) func(transport.NodeID) scanning.Standing {
 	return func(node transport.NodeID) scanning.Standing {
 		ctx, cancel := context.WithTimeout(s.ctx, askTimeout) // since later scans use the answer too
 		defer cancel()

@@ -170,6 +170,9 @@ func (s *Store) serveScan(ctx context.Context, from transport.NodeID, payload []
 	switch {
 	case request.OnlyProgress:
 		reply.IdleMillis, reply.IsWaiting = s.progress.Idle().Milliseconds(), s.peers.AnyFlying()
+		for i := 1; i < len(request.Batches); i++ {
+			s.expect(request.Batches[i : i+1])
+		}
 	case request.OnlySlabFault:
 		reply.HasSlabFault = slabKeeper{s}.serveFault(request)
 	case reply.ScansPerCore > 0: // which declines the offer

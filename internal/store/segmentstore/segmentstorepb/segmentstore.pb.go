@@ -143,7 +143,7 @@ type ScanRequest struct {
 	Batches []*Batch `protobuf:"bytes,10,rep,name=batches,proto3" json:"batches,omitempty"`
 	// The nodes fetch the files that they lack, and wait longer for their disks.
 	LastResort bool `protobuf:"varint,11,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
-	// Asks only for ScanReply.idle_millis, is_waiting, scans_per_core and slowness.
+	// Asks only for ScanReply.idle_millis, is_waiting, scans_per_core and slowness. The node asks the same of later batches' dispatchers, for itself.
 	OnlyProgress bool `protobuf:"varint,12,opt,name=only_progress,json=onlyProgress,proto3" json:"only_progress,omitempty"`
 	// The node declines unless it has a core without a scan.
 	IsOffer bool `protobuf:"varint,13,opt,name=is_offer,json=isOffer,proto3" json:"is_offer,omitempty"`
