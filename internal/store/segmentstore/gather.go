@@ -191,7 +191,8 @@ func (g *gather) assign(
 			batches[i].buckets = append(batches[i].buckets, b)
 		}
 	}
-	mayDispatch := len(tried) == 0 && s.hasDispatchers(p) && g.cost.PartialBytes() <= mostDispatchedBytes
+	// The copies of the newest days are there to save calls, so their larger groups have no dispatchers.
+	mayDispatch := len(tried) == 0 && p.groups == groupsOf(s.view(), dataset) && s.hasDispatchers(p) && g.cost.PartialBytes() <= mostDispatchedBytes
 	var placed []batch
 	for _, one := range batches {
 		switch {
