@@ -37,6 +37,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [One fence for sixteen rows](bunched-scatters.md)
 - [Even scans](even-scans.md)
 - [Marks: reading fewer planes in lanes](marks.md)
+- [Less work for a scan in lanes](shorter-scans.md)
 - [Scans on every core of a small machine](cores-for-scans.md)
 - [Builds of slabs on a busy node](busy-builds.md)
 - [Slabs for an erasure, before its commit](foreseen-erasures.md)

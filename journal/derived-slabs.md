@@ -63,7 +63,20 @@ A job in a stream of loads waited for two builds, each with 0.4 s of ticks and 1
 
 **A derivation has three fifths of the work, and two thirds of the allowance.** The margin between the two is no less than before, so point 4 above stands as it is. Whether a build derives, and how many segments it reads, are public.
 
-## What stands in the way of 2 s
+| Step of a derivation | Seconds of one core, before | After |
+|---|---|---|
+| Finding each lane's kept rows, by a sweep in place of a search | 0.20 | 0.03 |
+| Laying out the lanes, with their reads of memory in a loop of their own | 0.22 | 0.07 |
+| The loops over all patients' numbers, in order and for one source in place of four | 0.21 | 0.08 |
+| All of its work | 1.15 | 0.70 |
+
+The allowance fell from 0.90 to 0.59 s for each of four seats. On a busy machine the work took 0.43 to 0.68 of the old one in 6 builds, and 0.34 to 0.72 of the new one in 20. None overran.
+On a quiet Zen 3 the slowest job of a night took 3.5, 3.5 and 3.4 s before, and 2.5, 2.4 and 2.2 s after, in turn. **The aim of 2 s is still missed.** The overlap alone, with the old allowance, gained nothing in one run.
+
+That wait is two builds of about 0.95 s, and one's ticks. A build takes 1.4 times its allowance, since the jobs that the last one released share its cores. Touching its fresh pages adds 0.02 to 0.7 s, which writing into
+the set before the last would save. That set's bits could then outlast an erasure, so it was not tried.
+
+## What stood in the way of 2 s in 0.6.0
 
 These are twelve loads on one busy node, with scans on all four cores. A build takes 0.3 to 0.5 s for its ticks, 0.02 to 0.6 s to touch its pages, and 1.35 s for an allowance of 0.9, since jobs share the cores.
 A job that comes just after a load, and just after a build of the load before has begun, waits for two of those: 3.6 s.

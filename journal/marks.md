@@ -55,7 +55,7 @@ The gain rests on repeats: the mix draws its diseases from a Zipf distribution o
 | Fetching the whole next slab in order | In a loop in C on one core, it took a vector from 3.4 to 2.4 ns in slabs of 54 rows. From 144 rows on, which is most of the bytes, it gained nothing. |
 | Prefetching only four rows with AVX2, or into the second cache, or past the caches | None could be told from the present way on Zen 3, in runs that shared a saturated memory. With no prefetch the mix took a third longer. |
 | A mark for each patient, for criteria | It is a hundred times smaller, but serves only a third of the mix, and only on the same days. |
-| One compiled circuit for all jobs that differ only in their marks | Compiling is 5% of a four-core node's time, and 3% at 500,000 patients. |
+| One compiled circuit for all jobs that differ only in their marks | [Built since](shorter-scans.md), as is a second stage for fits. |
 | Slabs of recent years | Lower slabs need counts of their own, and the reserve for shapes has no room for those. |
 | One pass for several waiting jobs | It gained 22% of the circuits' time [in a trial](circuits.md#wrong-guesses-and-what-is-left), and only with a queue. Each job's end would show the others' set bits, so all must end together, as in a convoy. The median would double. |
 | Compiling a fit's pass once for all classes | Compiling is 45% of a node's time in `adjusted_effect` on 3 million rows. Sharing it needs a circuit in two stages, whose second has the same slots in every class. A study already meets its aim. |

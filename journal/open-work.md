@@ -38,7 +38,7 @@ The console's seven faults are mended too, as are about a dozen older known bugs
 
 **Not tried yet:**
 
-- The leaks through stopped or held loads, overruns and the time of loads; set bits and shapes; the jitter's `lanesMoved`.
+- The leaks through stopped or held loads, overruns and the time of loads; set bits and shapes.
 - The protocols that would end three waits through the vault, and the README's other waits and hangs.
 - Making the weaker tests of 0.6.0 strict again, running both verifiers after every fault test, and a test of each route's largest input.
 - Deleting the code for running beside 0.5.0, and saving this release's data for the upgrade tests.
