@@ -214,3 +214,20 @@ func TestAScanThatWasExpectedWaitsForNoQuestion(t *testing.T) {
 		}
 	}, byLoadAlone, func(c *cluster) { c.limits.firstClassRows = 25 })
 }
+
+func TestALongPlainScanIsDispatchedThoughItsNodeLacksTheManifests(t *testing.T) {
+	simulate(t, 15, 3, func(c *cluster) {
+		c.fill()
+		var dispatched atomic.Int64
+		c.intercept(func(call servedCall) (*segmentstorepb.ScanReply, error) {
+			if !call.OnlyProgress && !call.readsRows() {
+				dispatched.Add(1)
+			}
+			return call.serve()
+		})
+		c.node(1).store.manifests.Clear()
+		if c.must(c.scanIn(1, 1, c.view(), oldDays)); dispatched.Load() != int64(c.placement().groups) {
+			c.t.Errorf("%d scans were dispatched", dispatched.Load())
+		}
+	}, allScansLong)
+}

@@ -27,11 +27,13 @@ func (g *gather) isLong(base *catalog.Checkpoint, one batch) bool {
 	if g.scan.InLanes() { // which runs on all of a bucket's days
 		return true
 	}
-	m := g.store.knownManifest(g.dataset, base, one.buckets[0])
-	if m == nil {
+	var patientNumbers uint32 // which only a program's estimate needs. A node lacks the manifests of most buckets that it doesn't hold.
+	if m := g.store.knownManifest(g.dataset, base, one.buckets[0]); m != nil {
+		patientNumbers = m.state.Numbers()
+	} else if g.program != nil {
 		return false
 	}
-	return time.Duration(len(one.buckets))*g.newLocalScan(base).bucketTime(m.state.Numbers()) >= g.store.limits.longScan
+	return time.Duration(len(one.buckets))*g.newLocalScan(base).bucketTime(patientNumbers) >= g.store.limits.longScan
 }
 
 // substitutesFor returns the next best holders of all of a batch's buckets, among those that have not been tried for any.
