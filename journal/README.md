@@ -216,6 +216,8 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Two losses that no node can repair](what-no-node-can-know.md)
 - [Running two releases, or refusing to](version-gate.md)
 - [Time to health after a restart](restart-time.md)
+- [From a power cut to answers](power-cut.md)
+- [Filing an answer for reuse without reading](filing-without-reading.md)
 - [A release runs only beside the one before it](one-release-beside.md)
 
 ## Load and faults

@@ -38,9 +38,44 @@ On the 50 processes with [sleeping scans](cluster-window.md#what-each-change-gai
 
 On 200 machines at 60 jobs/s, the hot leader's zone then cost **4.0 s at the cut, and 2.2 s at the return.** All jobs were answered. The aim is still **missed.**
 
+## A cut, and not a power cut, in 0.7.0
+
+### A new leader had jobs computed twice
+
+Twenty processes ran in five network namespaces, with 8 shards, MinIO and the real cap, and a router dropped all packets of one zone.
+
+| What the logs showed | Mend |
+|---|---|
+| Notices of stored answers died with the old leader. Its successor had those jobs computed again 2 s later, with longer delays. | A node repeats its last notices to a new leader. |
+| A client's second copy took the lease of a job that a well node was still computing. | A node also says which jobs it has, and a new leader lends none of them for 100 ms. |
+| For ten seconds after any silence no node was `in_touch`. So every job of over 700 ms was copied, up to four times, out of the budget that the lost nodes' jobs needed. | A node that has just heard from most zones is in touch. |
+| A repeated pass had 6.4 times the delay. | [It has 4.5 times.](repeated-scans.md#more-for-the-second-scan-from-070) |
+
+These were not timed apart.
+
+### The return was a storm
+
+With those mends, 200 machines at 52 jobs/s refused no job. The slowest took 2.9 s at the cut, and **5.1 s at the return.** I had expected cold nodes and handshakes.
+
+| What the logs showed | Cause | Mend |
+|---|---|---|
+| After the heal, nodes found a peer down again 2,800 times. Scans and relays that had been sent to it failed. | Both ends were dialling. When one got through, the other's writer stayed in its own dial for up to 2 s, until the next SYN, and answered nothing. | A new connection ends that peer's pending dials. |
+| A cut-off node sent 770 kB/s and used two thirds of its core, with no job. For 3 s after the heal it had no idle time, and the tunnel's share of the others' cores doubled. | It sought 41 leaders, with 2,300 questions a second, and each question to a node that is down takes two detours. | A search that nothing waits for is ten times slower. |
+| A scan on a returning node took 0.9 s, against 0.15 on others. | It looked idle. | A peer is slow for 3 s after a silence of 4 s. |
+
+RESULTS
+
+### Not built
+
+| Option | Why not |
+|---|---|
+| Take a whole zone for silent after 250 ms, if several of its nodes are | A follower talks only to its leader, so it needs a warning and then its own pings. That gains 130 to 250 ms by calculation, and must know each zone's round trip. |
+| Let a job whose charge lost its reply keep the first delay | It needs a ticket in the log, for about two jobs of a cut. |
+| Dial all peers at once when the first answers | It would bring 160 handshakes together on one core. |
+
 ## What is left
 
 - At that cut, the elections held jobs for 1.0 to 1.4 s. They then came all at once, and the slowest group had lost a holder. Its scans of 15 to 200 ms took 0.7 to 1.7 s. The logs show no client's wait over 3.4 s, so I did not trace the slowest.
 - A restarted node's columns stay cold after its slabs are built. Each is read by the first job that needs it, which waits about a second. Reading them ahead would need a record of which were in use.
-- A new leader doesn't know who was computing a job, and may have it computed again, with longer delays.
+- In 0.7.0, charges stop for about a second: 0.6 s of elections, and 0.4 s until the last shard has voted. Fifty jobs then scan at once, and the slowest group's four holders need 1.3 s for them.
 - A client that offers a wait from the start notices a dead node only after that wait.

@@ -22,3 +22,18 @@ Replicas differ in their caches, so one may append a draw that another files at 
 5. **Release 0.6.0 reads only a key's first value.** So nothing is appended in this way until the shard's log says that every node has release 7.
 
 A key gets one more value only when a replica has forgotten it: after a restart, a snapshot, or 900,000 other keys. So nobody can make one key's values many.
+
+A second reader found no flaw. `TestDrawsThatAreFiledUnreadGiveTheSameLists` compares a replica that reads at once with one that forgets and restarts, through loads, erasures and rollbacks.
+
+## What it gains, and the options
+
+In the first 5 s after a power cut, filing took 0.42 to 0.61 s of a replica's core, and now takes at most 0.08 s: see [the method](power-cut.md#what-each-change-gains).
+
+| Option | Verdict |
+|---|---|
+| Keep the cache in the store | A sixth of the reads in a trial. But it holds 900,000 keys, and an earlier release leaves it stale. |
+| A second entry of the index, for the key and its accuracy | It saves the page, and not the bucket, which was most of the read. Not built. |
+| Append every draw, whatever the cache knows | Two accuracies in turn would lengthen one bucket without end. |
+| **Append only what the replica has not seen** | Kept |
+
+It costs about 8 bytes for each draw. A key with a stored list is also looked up in the archive, and the first reader after a restart does the work that filing skipped.

@@ -38,10 +38,11 @@ Number 0 keeps 15/16. **Number 1 now has 3/64, and number *n* ≥ 2 a quarter of
 
 Step 1 needs only that each level's shares add up to at most 1, so two releases must never mix their series within one level.
 
-- **The passes of a computation** are all numbered by one process, which uses its own series.
+- **The passes of a computation** are all numbered by one process, which uses its own series. A call carries only the jitter, and no called node begins a pass, in either release.
 - **The computations of a charge** may run under both releases. So the charge's sampler, which is pinned, picks the series. Only a node of 0.7.0 computes a charge of sampler 6, and all others keep the old series.
 
-A factor of 3.4 would need a tenth of the price, which lengthens every first delay by 4%. The slowest 1% of calm jobs are mostly delay, so that was not taken.
+The gain is calculated. On 200 machines the slowest 1% of scans work for 140 ms with their delay, so a repeat saves them at most 0.27 s. On 20 processes a job that was 0.7 s of delay took 4.8 s after a cut, under the old series.
+A factor of 3.4 would need a tenth of the price, which lengthens every first delay by 4%, and was not taken.
 
 ## A longer delay causes no further try
 
