@@ -88,16 +88,19 @@ func (s *sender) needsCopy(ctx context.Context, asked *node, r request, delay ti
 // probe tells a node that is at work from one that is lost. Among many nodes, or with long jobs, most have served nobody lately.
 func (s *sender) probe(ctx context.Context, asked *node) {
 	defer asked.isProbed.Store(false)
-	var readiness apitypes.Readiness
-	reply, err := s.exchange(ctx, asked, readinessRequest)
-	if err == nil && reply.Status == http.StatusOK && decode(reply.Body, &readiness) == nil && readiness.InTouch {
+	if s.isInTouch(ctx, asked) {
 		asked.servedAt.Store(time.Now().UnixNano())
 	} else {
 		_ = sleep(ctx, silentAfter)
 	}
 }
 
-var readinessRequest = request{method: http.MethodGet, path: "/readyz", timeout: defaultTimeout}
+// isInTouch reports whether a node says that it is ready, and reaches the others.
+func (s *sender) isInTouch(ctx context.Context, asked *node) bool {
+	var readiness apitypes.Readiness
+	reply, err := s.exchange(ctx, asked, request{method: http.MethodGet, path: "/readyz", timeout: defaultTimeout})
+	return err == nil && reply.Status == http.StatusOK && decode(reply.Body, &readiness) == nil && readiness.InTouch
+}
 
 // inPlaceOf returns a node that serves, in place of a shunned one whose turn has come. That is asked whether it is
 // ready, and if so gets the request of its next turn. Otherwise each lost node would hold a job up every few seconds.
@@ -109,10 +112,7 @@ func (s *sender) inPlaceOf(ctx context.Context, picked *node) *node {
 	if other.isSilent() {
 		return picked
 	}
-	go func() {
-		reply, err := s.exchange(context.WithoutCancel(ctx), picked, readinessRequest)
-		picked.wasReady.Store(err == nil && reply.Status < http.StatusInternalServerError)
-	}()
+	go func() { picked.wasReady.Store(s.isInTouch(context.WithoutCancel(ctx), picked)) }()
 	return other
 }
 

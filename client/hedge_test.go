@@ -40,7 +40,8 @@ func TestASilentNodeIsHedgedAndShunned(t *testing.T) {
 
 func TestAShunnedNodeGetsAJobOnlyOnceItIsReady(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		back := scriptOf(Reply{Status: http.StatusServiceUnavailable}, answered)
+		ready := func(body string) Reply { return Reply{Status: http.StatusOK, Body: []byte(body)} }
+		back := scriptOf(Reply{Status: http.StatusServiceUnavailable}, ready(`{}`), ready(`{"in_touch":true}`), answered)
 		c := connectByPipes(t, Config{}, back.serve, scriptOf(answered).serve)
 		shunned := c.sender.nodes.all[0]
 		shunned.failed()
@@ -52,7 +53,7 @@ func TestAShunnedNodeGetsAJobOnlyOnceItIsReady(t *testing.T) {
 			}
 			synctest.Wait() // for the question whether it is ready
 		}
-		if asked := back.asked(); len(asked) < 3 || !strings.Contains(asked[0], "/readyz") || !strings.Contains(asked[1], "/readyz") {
+		if asked := back.asked(); len(asked) != 4 || strings.Count(strings.Join(asked, ""), "/readyz") != 3 {
 			t.Errorf("the node was asked %q", asked)
 		}
 	})

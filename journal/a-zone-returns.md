@@ -62,6 +62,7 @@ With those mends, 200 machines at 52 jobs/s refused no job. The slowest took 2.9
 | After the heal, nodes found a peer down again 2,800 times. Scans and relays that had been sent to it failed. | Both ends were dialling. When one got through, the other's writer stayed in its own dial for up to 2 s, until the next SYN, and answered nothing. | A new connection ends that peer's pending dials. |
 | A cut-off node sent 770 kB/s and used two thirds of its core, with no job. For 3 s after the heal it had no idle time, and the tunnel's share of the others' cores doubled. | It sought 41 leaders, with 2,300 questions a second, and each question to a node that is down takes two detours. | A search that nothing waits for is ten times slower. |
 | A scan on a returning node took 0.9 s, against 0.15 on others. | It looked idle. | A peer is slow for 3 s after a silence of 4 s. |
+| Clients sent jobs to returning nodes, which took up to 3.8 s. | Those were ready as soon as they could be reached. | The Go client waits until such a node is `in_touch`, which it is not while most peers are slow in that way. |
 
 RESULTS
 

@@ -96,7 +96,7 @@ type Readiness struct {
 	Leaderless   int      `json:"leaderless" doc:"Raft groups placed on this node whose leader it does not know, or that it has led for too short a time to have read the vault."`
 	NeedsRestore bool     `json:"needs_restore,omitempty" doc:"Some group on this node will not serve until it is restored from the vault."`
 	Serves       []uint32 `json:"serves,omitempty" doc:"The groups that this node leads, and has found to be no older than the vault, if there is one. The catalog is 0, and shards count from 1."`
-	InTouch      bool     `json:"in_touch,omitempty" doc:"No other node has fallen silent to this one in the last ten seconds, or it has just heard from most zones. So it is not being cut off."`
+	InTouch      bool     `json:"in_touch,omitempty" doc:"No other node has fallen silent to this one in the last ten seconds, or it has just heard from most zones. So it is not being cut off, and it has not just returned from a cut."`
 	Unverified   bool     `json:"unverified,omitempty" doc:"This node leads, or would vote in, a group whose record it cannot read in the vault, so it cannot tell whether its disk is a backup."`
 }
 

@@ -11,20 +11,22 @@ const warningBeats = 20
 // A node that is cut off has noticed it long before doubtTime is over, and fails its jobs at once.
 const doubtTime = 10 * time.Second
 
-// IsInTouch is false while a peer has lately fallen silent, since the fault may be in this node's
-// own links, unless it has just heard from most of several zones. It is given each node's zone.
+// IsInTouch is false while this node is cut off from most others, or has just been. It is also false while any peer has lately
+// fallen silent, since the fault may be in its own links, unless it has just heard from most of several zones. It is given each node's zone.
 func (t *Transport) IsInTouch(zones map[NodeID]string) bool {
-	if last := t.lastSilence.Load(); last == nil || time.Since(*last) > doubtTime {
-		return true
-	}
-	all, heard := map[string]bool{}, map[string]bool{}
+	all, heard, away := map[string]bool{}, map[string]bool{}, 0
 	for node, zone := range zones {
 		all[zone] = true
-		if p := t.knownPeer(node); node == t.self || p != nil && p.justHeard.Load() {
+		p := t.knownPeer(node)
+		if node == t.self || p != nil && p.justHeard.Load() {
 			heard[zone] = true
 		}
+		if p != nil && p.returning.Load() > 0 {
+			away++
+		}
 	}
-	return len(all) > 1 && 2*len(heard) > len(all)
+	last := t.lastSilence.Load()
+	return 2*away <= len(zones) && (last == nil || time.Since(*last) > doubtTime || len(all) > 1 && 2*len(heard) > len(all))
 }
 
 // Silent is true from when a node has owed a sign of life for half a second, or is not Up, until it

@@ -49,6 +49,12 @@ func TestANodeThatHearsMostZonesIsInTouchThoughOneIsLost(t *testing.T) {
 	if hearsOnly(2) {
 		t.Error("it hears only its own zone, and is in touch")
 	}
+	for id := NodeID(2); id <= 4; id++ {
+		node.peer(id).returning.Store(returnBeats)
+	}
+	if hearsOnly(3) {
+		t.Error("it has only just returned, and is in touch")
+	}
 }
 
 func TestANodeIsSlowForAWhileAfterALongSilence(t *testing.T) {
