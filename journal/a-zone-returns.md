@@ -64,7 +64,9 @@ With those mends, 200 machines at 52 jobs/s refused no job. The slowest took 2.9
 | A scan on a returning node took 0.9 s, against 0.15 on others. | It looked idle. | A peer is slow for 3 s after a silence of 4 s. |
 | Clients sent jobs to returning nodes, which took up to 3.8 s. | Those were ready as soon as they could be reached. | The Go client waits until such a node is `in_touch`, which it is not while most peers are slow in that way. |
 
-RESULTS
+A second run there, at 65 jobs/s and still without these four, took 1.6 s at the cut and 4.8 s at the return, with the same storm. When leaders moved back, the two runs took 2.2 and 2.6 s, which I did not trace.
+
+On the twenty processes, with 16 shards, a cut-off node's packets fell from 308 to 73 a second. No peer went down again there, with or without the first mend, so only a test shows that one.
 
 ### Not built
 
