@@ -189,6 +189,30 @@ func TestTheJitterCoversOneLaneOfEveryTier(t *testing.T) {
 	}
 }
 
+func TestAJobIsHeldOnlyUntilTheBuildAheadOfItNearsTheEndOfItsAllowance(t *testing.T) {
+	t.Parallel()
+	s, order := newStore(t, 1<<30), healthOrder(State{}, twoYears)
+	rows, end, err := order.Open(t.Context())
+	mayOpen, mayRead, first := make(chan struct{}), make(chan struct{}), rows.Segments[0][0]
+	defer close(mayRead)
+	rows.Segments[0][0].Open = func(withColumns bool) (*segment.Decoder, error) {
+		<-mayRead
+		return first.Open(withColumns)
+	}
+	order.Open = func(context.Context) (*Rows, func(), error) {
+		<-mayOpen
+		return rows, end, err
+	}
+	later := Need{Agrees: func(state State) bool { return state.Version > 0 }}
+	if s.Prepare(order); !s.IsBehind(later) {
+		t.Error("a job would begin a second build before the first has its rows")
+	}
+	close(mayOpen)
+	if s.AwaitBuild(t.Context(), later); s.IsBehind(later) || s.Status().Building != 1 {
+		t.Errorf("after its wait the job is behind: %t, with %d builds under way", s.IsBehind(later), s.Status().Building)
+	}
+}
+
 func TestABuildReadsOnlyTheSegmentsThatAnEarlierSetLacks(t *testing.T) {
 	t.Parallel()
 	s := newStore(t, 1<<30)
