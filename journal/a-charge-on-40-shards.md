@@ -45,13 +45,12 @@ In the model, with the cohort mix on 40 shards. The first three rows were each t
 | No empty append follows a heartbeat's answer | 5; 50 | None | Messages 11% and 3% fewer |
 | A leader at the least beat does not rest | 50 | 96 to 92 | Messages 3% more |
 | Three followers of four are served at once, unless the group is hot | 50 | 96 to 91 | Messages 9% more |
-| A busy home's rounds leave together, up to 50 ms apart | 150 | 106 to 106 | Messages 19% and writes 21% fewer |
 
 | All together | Median; p99, ms | Writes a job | Core, ms a job |
 |---|---|---|---|
 | 40 shards, 5 jobs/s | 74; 123 to 68; 107 | 66 to 37 | 684 to 476 |
-| 50 jobs/s | 102; 148 to 87; 127 | 28 to 24 | 178 to 151 |
-| 150 jobs/s | 118; 160 to 106; 156 | 15 to 12 | 96 to 71 |
+| 50 jobs/s | 102; 148 to 85; 125 | 28 to 24 | 178 to 150 |
+| 150 jobs/s | 118; 160 to 106; 159 | 15 | 96 to 89 |
 | One shard, 5 jobs/s | 26; 57 to 25; 48 | 1.6 to 1.2 | 18 to 14 |
 | 50 jobs/s | 34; 69 to 30; 67 | 0.8 | 5.7 to 5.2 |
 
@@ -68,11 +67,27 @@ These need real processes: three nodes and one shard under the real cap, with Mi
 
 **The fixes of 0.7.0 had not slowed a small job.** Three runs each, in turn, on eight quiet cores with a vault in a folder: at 30 jobs a second the median was 8.0 to 8.8 ms for 0.6.0, and 6.9 to 9.0 after the first five changes above. At the peak a job took 3.2 to 4.2 ms of a core, and 3.2 to 3.4.
 
+## On 200 machines
+
+**The median did not move.** These are single runs of 7 to 20 seconds at 50 jobs a second, on the same machines, and other parts changed too.
+
+| Build | The ledger: median; mean; p99, ms | The last vote; the rest | Writes a second | A write: median; longest |
+|---|---|---|---|---|
+| 0.6.0 | 88; 118; 367 | 58; 28 | 1,686 | 9.9; 339 |
+| a5d23959, with the model's five changes | 98 at the median | 65; 36 | 1,394 | 10.5; 105 |
+| 5059dcf8, with all | 88; 99; 300 | 65; 23 | 1,255 | 13.2; 134 |
+
+The vault's median write was a third slower in the last run, for a reason that I did not find. It was 11.4 ms at that build's peak, with 2,019 writes a second, so load alone is not it.
+The leaders' own medians ran from 7 to 23 ms while nearly all of their commits in Raft took 3 to 6, so the slowest of the vault's machines probably sets the last vote.
+That run's p99 came from one change of leader. At the peak it was 2 s, from one leader whose host took 45% of its core.
+
+**Longer gaps between rounds failed.** In 46d52297 a busy home wrote to all shards together, 3 ms apart for each job under way, up to 50 ms. At 150 jobs a second the model had 19% fewer messages and 21% fewer writes at the same wait,
+though 2,000 small jobs a second took 126 ms for 115. On the machines the peak was 125 to 133 jobs a second against 131, and a whole job took 235 ms at 50 a second against 205, in one run with other changes. So it was taken out.
+
 ## What it costs
 
 - From 8 shards up, an ID takes up to 0.4 s longer to reach the other shards, which widens [a known gap](one-id-two-sides.md#where-ration-stops-short-of-the-proof). Under `dpf-n`, where jobs wait for that message, nothing is delayed.
 - A shard that is not busy writes up to three times as many chunks, which a restore reads in turn.
-- At 2,000 small jobs a second on 40 shards, the longer gap takes the model's median from 115 ms to 126, for 18% less of the cores.
 - An idle node that leads a shard reads the vault about once more each second.
 
 No rule of the gate changed: all that left only when shipped still does. The simulation has at most four shards, so it was also run with the longest rides forced on, for 1,106 seeds of all kinds.
@@ -89,6 +104,6 @@ No rule of the gate changed: all that left only when shipped still does. The sim
 | Several writes of one shard at once | Up to one write, twice | It needs numbered files in place of the one record, in restores and in three stores too, and more writes. |
 | One write for the shards that a node leads | None | With 200 nodes, each leads one at most. |
 | Relays only from twice the load | 96 to 87 ms | A leader that is not busy is not spared from scans, which the model lacks. Worth a trial on real machines. |
-| A note of the head waits for a quiet turn | None | |
+| A note of the head waits for a quiet turn | None | It gained nothing. |
 
 **So the limit of 30 ms is one shard's.** With 40, a job waits for the slowest of 39 writes and then for one more, and for part of a write before each.

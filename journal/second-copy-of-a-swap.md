@@ -25,3 +25,7 @@ A swapped file has no rows, so no erasure waits for the loser.
 ## What it costs
 
 A store that becomes slow gets each swap twice, for the two or three writes until the usual time has followed.
+
+## What it gained
+
+That is not shown. With it, the longest of 8,747 writes at 50 jobs a second took 134 ms. But a run without it had none over 105 ms either, so the stalls come and go.

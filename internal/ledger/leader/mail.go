@@ -23,13 +23,11 @@ const (
 	// outcomeDelay spaces the messages to a shard that have only commits to tell. Held budget is
 	// as good as spent, so nothing waits for those. It is well within overdueAfter.
 	outcomeDelay = 400 * time.Millisecond
-	// A home with busyAttempts jobs under way writes to all other shards together, with gaps. So their entries and writes
-	// to the vault do not grow with the number of wide jobs. A longer gap pays only with many shards, and with
-	// a vault for whose last write a hold would otherwise wait. See journal/a-charge-on-40-shards.md.
-	busyAttempts               = 8
-	leastGap, longestGap       = 12 * time.Millisecond, 50 * time.Millisecond
-	gapPerAttempt, gapPerShard = 3 * time.Millisecond, 1250 * time.Microsecond
-	gapPerVaultCall            = 5
+	// A home with busyAttempts jobs under way writes to each other shard
+	// at most once in busyGap, so that its messages grow with the number of
+	// shards and not with the number of wide jobs.
+	busyAttempts = 8
+	busyGap      = 12 * time.Millisecond
 	// callSpread is 2^64 over the golden ratio. Multiplying by it spreads terms as
 	// far apart among the call numbers as they can be.
 	callSpread = 0x9e3779b97f4a7c15
@@ -61,8 +59,6 @@ type mail struct {
 	links    []link         // by shard
 	toNodes  []letter       // in the order first written to
 	letterOf map[uint32]int // by node, its place in toNodes
-	// roundsSentAt is when urgent requests last left without a reply to travel with.
-	roundsSentAt time.Time
 
 	// calls[i] is call number firstCall+i, or nil once it has ended. Numbers
 	// follow from the term, so a reply to an earlier leader matches nothing.
@@ -291,7 +287,7 @@ func (l *leader) flushMail() {
 		l.toNodes = l.toNodes[:0]
 	}
 
-	lingering, isResting := false, l.restsBetweenRounds()
+	lingering := false
 	for shard := range l.toShards {
 		box := &l.toShards[shard]
 		if len(box.requests)+len(box.replies) == 0 && l.open[shard] == nil {
@@ -300,25 +296,15 @@ func (l *leader) flushMail() {
 		if !box.urgent && l.pending(box.sentAt.Add(outcomeDelay), outcomeDelay) {
 			continue
 		}
-		if len(box.replies) == 0 && isResting {
+		if len(box.replies) == 0 && len(l.attempts) >= busyAttempts && l.pending(box.sentAt.Add(busyGap), busyGap) {
 			lingering = true
 			continue
-		}
-		if len(box.replies) == 0 && box.urgent {
-			l.roundsSentAt = l.now
 		}
 		l.closeRound(shard)
 		l.env.SendShard(shard, pb.Encode(&pb.Message{Shard: l.self, Requests: box.requests, Replies: box.replies}))
 		*box = outbox{sentAt: l.now}
 	}
 	if lingering {
-		l.env.Wake(leastGap / 2)
+		l.env.Wake(busyGap / 2)
 	}
-}
-
-// restsBetweenRounds reports whether it is too soon for a busy home to write to the other shards again.
-func (l *leader) restsBetweenRounds() bool {
-	longest := min(time.Duration(l.shards)*gapPerShard, gapPerVaultCall*l.vaultCall, longestGap)
-	gap := max(leastGap, min(time.Duration(len(l.attempts))*gapPerAttempt, longest))
-	return len(l.attempts) >= busyAttempts && l.recently(l.roundsSentAt, gap)
 }

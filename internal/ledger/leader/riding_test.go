@@ -84,26 +84,3 @@ func TestAStoredAnswerWaitsForNoRideOnceItsExcerptIsWanted(t *testing.T) {
 		t.Errorf("the second reply is %v", reply)
 	}
 }
-
-func TestABusyHomeWritesToAllShardsTogether(t *testing.T) {
-	c := newVaultedCluster(t, 40, &pb.Allowance{Limited: true})
-	c.submit(newJob("first", 0, 100, 1))
-	c.run(2 * time.Second)
-	c.members[3].machine.CallTook(longestGap)
-	c.members[1].vault.slow = true // so that the jobs stay under way
-	const duration = 10 * longestGap
-	c.sent = nil
-	for i := range 100 {
-		c.begin(newJob(fmt.Sprint(i), 0, 100, 1))
-		c.run(duration / 100)
-	}
-	rounds := 0
-	for _, request := range c.sent {
-		if reserves(request) != nil {
-			rounds++
-		}
-	}
-	if most := 3 * (busyAttempts + 12); rounds > most {
-		t.Errorf("three shards got %d rounds, and not at most %d", rounds, most)
-	}
-}
