@@ -44,6 +44,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [A join to the span that holds a date](one-row-for-each-patient.md)
 - [Statistics of a study](statistics.md)
 - [Intervals that are measured, and not assumed](measured-intervals.md)
+- [The speed of a study, and of planning](speed-of-a-study.md)
 - [Half a folder](half-a-folder.md)
 
 ## The ledger and the scheduler

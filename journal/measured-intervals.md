@@ -82,6 +82,7 @@ I first went back to the slope if it was three deviations from 0. Noise alone di
 
 A given `log_odds` has no covariates to check. The pass measures the imbalance of the score itself, which shows arms that don't overlap. The noise of a cheap earlier fit stays unseen:
 to measure each covariate's imbalance as well as a fit would takes the cost of that fit, which is what `log_odds` is there to save. So the answer says that it takes the score as exact, and this stays a known issue.
+Nor can a fix be complete: a cheap fit may leave a covariate's term NULL, and the query then never names that covariate.
 
 ## Table 1
 
@@ -100,7 +101,7 @@ One world's treated rate held in only 88% of 300 cohorts. That was the tests' ow
 
 ## What it cost
 
-These are widths at the usual cost against no noise, for 20,000 patients and 40 covariates. The times are a node's processor time for 100,000 patients with 11 covariates, as means of five jobs on a busy machine.
+These are widths at the usual cost against no noise, for 20,000 patients and 40 covariates. The times are a node's processor time for 100,000 patients with 11 covariates, as means of five jobs on a busy machine. [Most of that time was won back](speed-of-a-study.md).
 
 | Statistic | Width in 0.6.0 | Now | Time in 0.6.0, ms | Now |
 |---|---|---|---|---|

@@ -28,7 +28,7 @@ and refuses a statement of over 262,144. The binder's own limits are lower. `Tes
 
 ## What stays wrong
 
-`TestKnownAnswersThatDifferFromPostgreSQLs` shows the first five. None of their options was built.
+`TestKnownAnswersThatDifferFromPostgreSQLs` shows the first five.
 
 **Empty values of a column that is not `nullable` are in no group.**
 
@@ -38,7 +38,15 @@ and refuses a statement of over 262,144. The binder's own limits are lower. `Tes
 | A load drops the row | Every other query would lose it. |
 | A load makes the column `nullable` | One patient would decide what analysts see of the schema. |
 | Always list a NULL group | Nearly every grouped answer gains rows of pure noise, and no stored answer or shared table could be reused. |
-| List it when its noisy count is large | This is private and would work, and is the fix that is left. It changes the cells of every grouped scan, and so the bytes of every such answer. |
+| List it when its noisy count is large | This is private, and was tried. See below. |
+
+The trial gave every key a NULL group, and showed that group only if a total passed a margin that noise alone passes in under one answer in a million. The known case was then right. It was not kept, for these reasons:
+
+- **Every dataset pays.** A patient can be in one more group, so a wide count of patients by three sexes cost 33% more, with or without empty values. A count by sex and type of visit had 28 cells for 18.
+- **Free answers can't follow.** A whole answer has no row for a hidden group, so it gave no excerpt. A shared table has no cells for NULL, so its answer differed from a scan's. Those already bought never will.
+- **It mends little.** A load keeps such values to 1% of its rows, and a group under about five deviations of the noise stays hidden.
+
+An outer query now does this for [groups that are already in its scan](bugs/outer-query-drops-a-group-of-empty-values.md), where it costs nothing.
 
 **A real end from `max` on counts as open, and two such ends tie.** The stored code is the same for both, so no query can tell them apart: any answer is wrong for one of two
 files. A code of its own would not help, since the date is still lost, as any clamped value is. That leaves refusal, [which is done where `max` is near](open-ends.md#real-ends-from-max-on).
@@ -56,4 +64,6 @@ denominator that grows with the rows, so no fixed circuit is exact for it, and P
 **An outer query's arithmetic on noisy values is not checked against every digit.** Its error is far below that of any noise. What it makes of keys [is now checked](bugs/outer-query-rounds-a-key.md).
 
 **A computed threshold can tie with a function's result.** A sum that hides a long constant, such as `LN(2 + 1e-14)`, is now refused, as the constant itself is. `LN(2) * EXP(1e-14)` still ties with
-`SUM(LN(x))` of a single 2. Tables of 32 digits would end that for any float. They need a portable logarithm and power of that length, and twice the limbs in each test, and were not built.
+`SUM(LN(x))` of a single 2. Tables of 32 digits would end that for any float. They need a portable logarithm and power of that length, also for the binder's constants, and twice the limbs in each test, and were not built.
+A narrower margin was tried instead. At 10⁻¹⁵ that case is right, and so are 898 random close thresholds. At 3 × 10⁻¹⁶ one of 901 disagrees with PostgreSQL. So floats allow one more digit at most, and the bug would only move there.
+The margin stays, since true ties are common in data, and near ones are not.

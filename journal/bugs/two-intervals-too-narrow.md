@@ -21,6 +21,8 @@ The released slope along it gives the error in the rate, as for any other direct
 
 Each cell has 60 or 80 cohorts. The middle column took 0.7 of the variance. Counting the whole step that is left held in 92% to 100% too, and made the first row's intervals 1.9 wide in the logarithm, against 1.4. They were 0.9 before.
 
+Sixteen other worlds had 3 to 25 diseases of mixed strengths and signs, beside age. Their intervals held in at least 95% of 40 cohorts at the usual cost and at five times that. The old code's worst there was 88%.
+
 **Cost.** With one common confounder and nine unused levels, widths are the same. In the hard family the median width at the usual cost went from 2.4 to 2.55 times R's, and no other figure moved.
 
 **What it can't do.** If noise hides even the signs, as for dozens of diseases with ten patients each, no released total shows the direction. The estimate itself is as biased as before.
