@@ -16,7 +16,8 @@ const (
 	// horizon is how far a user's short work may get ahead of others' long work.
 	horizon = 10 * time.Millisecond
 	// Among one user's work, the longer lets later arrivals pass for this many times its own length.
-	overtakingFactor = 100
+	// Short work does so for at most mostOvertaking, or a busy user's job would pay and then outlast its request.
+	overtakingFactor, mostOvertaking = 100, time.Second
 	// Work below trivialWork costs less than passing a core on would.
 	trivialWork = 150 * time.Microsecond
 	// Work above longWork that cannot pause would be felt by whoever waits for its core.
@@ -81,7 +82,10 @@ type Turn struct {
 	owed     time.Duration
 }
 
-func (t *Turn) due() time.Time          { return t.arrived.Add(overtakingFactor * t.left) }
+func (t *Turn) due() time.Time {
+	return t.arrived.Add(min(overtakingFactor*t.left, max(mostOvertaking, overtakingFactor*(t.left-mostShortTime))))
+}
+
 func (t *Turn) before(other *Turn) bool { return t.due().Before(other.due()) }
 
 // NewCores returns this many idle cores.

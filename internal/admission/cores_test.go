@@ -66,7 +66,7 @@ func TestAUsersNarrowJobsGoFirstButDoNotStarveTheirWideOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := NewCores(1)
 		defer flood(t, c, 1, 20, func(ctx context.Context) { work(ctx, c, Quantum) })()
-		if took := work(as(t, 1), c, wide); took > (overtakingFactor+2)*wide {
+		if took := work(as(t, 1), c, wide); took > mostOvertaking+2*wide {
 			t.Errorf("a wide job took %v", took)
 		}
 	})

@@ -49,7 +49,7 @@ func TestAPassLeavesManySlicedJobsToTheNext(t *testing.T) {
 	p := &pass{leader: l, dataset: job.Claim.Dataset, jobs: listsOfCodes(400, day.Range{First: 0, Last: 6}), tickets: make([]homeTicket, 400)}
 	p.snapshots = []*budget.Snapshot{l.Dataset(p.dataset).Book().Survey(false)}
 	grants := make([]*pb.Grant, 1)
-	if more := p.rank(grants, false); !more || len(grants[0].Tickets) != rangesPerPass/64 {
+	if more := p.rank(grants, false, 0); !more || len(grants[0].Tickets) != rangesPerPass/64 {
 		t.Errorf("it granted %d jobs, and has more: %v", len(grants[0].Tickets), more)
 	}
 }

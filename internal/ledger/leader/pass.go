@@ -22,6 +22,8 @@ const (
 	// rangesPerPass bounds the slices of a pass's grants in the same way. Ranking takes a tenth of
 	// a millisecond for each range, and no job hears of its turn until that has ended.
 	rangesPerPass = 16384
+	// A pass checks every waiting job. So it may also grant one of queueParts of them, or a long queue would take quadratic time.
+	queueParts = 4
 )
 
 // pass is one round of scheduling: it reads the shards, runs the policy off the
@@ -212,19 +214,20 @@ func (p *pass) readSpend() {
 
 func (p *pass) grant() {
 	timers := p.planFor(p.dataset)
-	sweep := !p.pending(timers.sweptAt.Add(sweepInterval), sweepInterval)
+	sweep := !timers.isDraining && !p.pending(timers.sweptAt.Add(sweepInterval), sweepInterval)
 	if sweep {
 		timers.sweptAt = p.now
 	}
 	grants := make([]*pb.Grant, p.shards)
 	var more bool
-	p.compute(func() { more = p.rank(grants, sweep) }, func() {
+	ahead := p.granted.count // which it grants again
+	p.compute(func() { more = p.rank(grants, sweep, ahead+len(p.jobs)/queueParts) }, func() {
 		for home, grant := range grants {
 			if grant != nil {
 				p.tell(home, &pb.Request{Kind: &pb.Request_Grant{Grant: grant}}, true)
 			}
 		}
-		timers.running = false
+		timers.running, timers.isDraining = false, more && len(p.jobs) > grantsPerPass
 		timers.wanted, timers.alone = timers.wanted || more && p.central, timers.alone || more && !p.central
 		timers.restUntil = p.now.Add(min(restFactor*p.now.Sub(p.startedAt), nudgeInterval))
 		p.passes--
@@ -232,7 +235,7 @@ func (p *pass) grant() {
 }
 
 // rank fills in a grant for each home that has jobs waiting. It reports whether it has left jobs that fit to the next pass.
-func (p *pass) rank(grants []*pb.Grant, sweep bool) (more bool) {
+func (p *pass) rank(grants []*pb.Grant, sweep bool, part int) (more bool) {
 	book := budget.Assemble(p.snapshots...)
 	for i, queued := range p.tickets {
 		if grants[queued.home] == nil {
@@ -255,7 +258,7 @@ func (p *pass) rank(grants []*pb.Grant, sweep bool) (more bool) {
 		if slice := p.jobs[i].Sliced.Slice; slice != "" {
 			ranges += len(slice.Ranges())
 		}
-		if more = len(order) == grantsPerPass || ranges >= rangesPerPass; more {
+		if more = len(order) == max(grantsPerPass, part) || ranges >= max(rangesPerPass, part); more {
 			break
 		}
 	}

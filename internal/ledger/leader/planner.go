@@ -51,6 +51,7 @@ type planner struct {
 type plan struct {
 	// As a scheduler.
 	wanted, running    bool
+	isDraining         bool // the last pass left jobs of a long queue that fit, so the next does not sweep
 	restUntil          time.Time
 	steppedAt, sweptAt time.Time
 	// As a home.
