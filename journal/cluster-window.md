@@ -27,6 +27,8 @@ A dataset has such a window only if each of its groups is on at most half of the
 - A job waits outside its node's window, for as long as its caller offers, and then gets 429. A retry, a free answer and a job that would wait for budget pass a full window. So do plain scans, whose [convoys](convoys.md) gain from long queues.
 - A job that was charged without a place, or whose place has lapsed, waits for one before it scans, for up to two minutes.
 
+Release 0.7.0 [changed four of these rules](room-for-short-jobs.md#twice-the-peak): long plain scans take places too, the window widens further, a backlog waits for lulls, and any job may queue for 3 s.
+
 ## Why this is safe
 
 **Budgets and answers.** A place enters no log, and decides only when a job is sent to its home. A lost, doubled or lapsed place changes how many jobs run at once, and nothing else. No scan is ended or repeated for it.
@@ -79,6 +81,5 @@ But 4% of those jobs were late, against 1.6% in the table. A run that was to tim
 ## What is left
 
 - A job that gets its place just before its wait is over is charged, and may get 503 until a retry fetches its answer.
-- Plain scans have no such window, so a flood of wide ones is still charged at once.
-- Jobs with no wait may queue for a second. So a stall of several seconds near the peak can now end in 429s, which Ration's clients retry.
+- Jobs with no wait may queue for three seconds. So a stall of several seconds near the peak can now end in 429s, which Ration's clients retry.
 - The slowest group still sets the pace. Buckets are not moved away from slow machines.

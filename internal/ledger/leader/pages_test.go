@@ -52,4 +52,8 @@ func TestAPassLeavesManySlicedJobsToTheNext(t *testing.T) {
 	if more := p.rank(grants, false, 0); !more || len(grants[0].Tickets) != rangesPerPass/64 {
 		t.Errorf("it granted %d jobs, and has more: %v", len(grants[0].Tickets), more)
 	}
+	grants[0] = nil
+	if more := p.rank(grants, false, 2*rangesPerPass); more || len(grants[0].Tickets) != len(p.jobs) {
+		t.Errorf("as part of a long queue it granted %d jobs, and has more: %v", len(grants[0].Tickets), more)
+	}
 }
