@@ -43,3 +43,5 @@ These are round trips in µs, as the range of three runs on an idle machine with
 
 So a scanning node now answers as quickly as an idle one. `runtime.Gosched` makes things worse, probably since it wakes the second thread to look for work, which uses up that thread's claim on the processor.
 Beside another program that never pauses, the scan did 15% fewer quanta than without the call, in one run.
+
+**On 200 machines it gained little that could be seen.** At 50 jobs a second a scan was 18 ms on its way in 0.6.0, and 17 in a later build with this call. Most of that time was [the questions to its holders](dispatchers.md). The call took 0.5% of a node's time.

@@ -98,6 +98,8 @@ One more cause was no matter of routing. A circuit's compilation took its time s
 
 ## The rules in 0.6.0
 
+Long scans now pass through [a dispatcher](dispatchers.md), which seldom has to ask.
+
 Each node keeps to a few holders, and leaves one whose calls have waited for longer than a scan takes. A scan that is
 estimated at 10 ms or more first [asks up to five holders at once](#asking-all-holders-first). The first that says it has a free core takes it, or else
 the best by queue and speed. Busy leaders and their relays take one only if they have fewer scans than the others. Days that were loaded
