@@ -68,6 +68,11 @@ A second run there, at 65 jobs/s and still without these four, took 1.6 s at the
 
 On the twenty processes, with 16 shards, a cut-off node's packets fell from 308 to 73 a second. No peer went down again there, with or without the first mend, so only a test shows that one.
 
+### One of three stores
+
+On those twenty processes, at 5 jobs/s, one MinIO was paused for 8 to 14 s in three runs. No job was refused. The slowest took 4.3, 3.0 and 1.1 s, all after its return. The machine's load was over 100, and scans slowed at the same moments, so those runs neither meet the target nor show a fault.
+A new leader waits 250 ms for a silent store before it takes its ballot, by reading, so a zone that has a store adds that to its cut.
+
 ### Not built
 
 | Option | Why not |

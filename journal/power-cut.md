@@ -53,7 +53,7 @@ Not built: Pebble's own log would bound the replay with no more flushes. But it 
 
 ## What it costs
 
-- A busy node flushes about every savepoint, where it did for each 64 MB of log. By calculation, level 0 is then compacted up to five times as often. I did not measure the peak.
+- A busy node flushes about every savepoint, where it did for each 64 MB of log. On three saturated nodes, flushes and compactions took 3.3 to 3.5 µs a job, against 2.5 to 3.2 without the rule, which is under 1% of a node either way. Each was one run of about 250,000 jobs, so a long history may cost more.
 - A node that has restarted has 16 to 80 MB of log for others. A follower that is further behind gets a snapshot.
 - `du` does not show the old log files, up to 512 MB. `df` does.
 
