@@ -14,7 +14,7 @@ The times are medians on those machines, in ms. They are 0.6.0's at 50 jobs a se
 | The home asks each shard | A gap of 12 ms if it has 8 jobs under way, and about 0.1 ms of its core for each message | |
 | A shard logs the hold | A round trip, and two syncs in turn: the log, and then its mark | 4 |
 | It waits for the write that is under way | Half of all writes began within 3 ms of the last. That one may carry no hold at all. | 0 to 10 |
-| It swaps its record | One conditional write of the whole tail, 22 kB on average. After two quiet seconds, a read of the key ring comes first. | 10 |
+| It swaps its record | One conditional write of the whole tail, 22 kB on average in the model. After two quiet seconds, a read of the key ring comes first. | 10 |
 | **The first vote, half of them, the last** | The slowest of up to 39 | **19; 30; 58** |
 | The home logs the charge, and waits for its own write that is under way | | 6 |
 | It swaps its record | | 11 |
@@ -90,7 +90,7 @@ though 2,000 small jobs a second took 126 ms for 115. On the machines the peak w
 - A shard that is not busy writes up to three times as many chunks, which a restore reads in turn.
 - An idle node that leads a shard reads the vault about once more each second.
 
-No rule of the gate changed: all that left only when shipped still does. The simulation has at most four shards, so it was also run with the longest rides forced on, for 1,106 seeds of all kinds.
+No rule of the gate changed: all that left only when shipped still does. The simulation has at most four shards, so it was also run with the longest rides forced on, for 1,076 seeds of all kinds.
 
 ## Not built
 
