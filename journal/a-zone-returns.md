@@ -66,7 +66,7 @@ With those mends, 200 machines at 52 jobs/s refused no job. The slowest took 2.9
 
 A second run there, at 65 jobs/s and still without these four, took 1.6 s at the cut and 4.8 s at the return, with the same storm. When leaders moved back, the two runs took 2.2 and 2.6 s, which I did not trace.
 
-On the twenty processes, with 16 shards, a cut-off node's packets fell from 308 to 73 a second. No peer went down again there, with or without the first mend, so only a test shows that one.
+On the twenty processes, with 16 shards, a cut-off node's packets fell from 308 to 73 a second. No peer went down again there, with or without the first mend, so only a test shows that one. **The return has not been timed on separate machines with these mends.**
 
 ### One of three stores
 

@@ -51,6 +51,26 @@ The history here was too short to time that. Indexing old files in the backgroun
 
 Not built: Pebble's own log would bound the replay with no more flushes. But it writes every savepoint twice, and Pebble ends the process when that write fails.
 
+## On 200 machines the target is missed
+
+With all of the above, 40 shards, 5 billion rows and up to a million stored jobs, 600 small jobs a second met one power cut. The first answers came 8 s after the start, and **the jobs that had been held up took until about 17 s.** Of 27,000 jobs, 913 got 429.
+
+| Seconds after the start | |
+|---|---|
+| 1.6 | Half of the nodes have opened their segments and answers. |
+| 6.6 | Half have opened their replicas, and serve. The last did at 12.1. |
+| 6.6 to 11.2 | Leaders are elected. |
+
+So the replay is no longer what takes the time, and my three processes, which had no rows and two peers each, could not show what does. From the third second no machine was idle.
+Each sent 2 to 4.8 MB/s, for which the tunnel and the host took 55% of its core. Each was also building slabs, in the process that was still opening its replicas.
+
+I did not trace those bytes. By reading, a node that starts seeks every file of every bucket on all of its keepers, and on all nodes if no keeper serves yet. Two changes followed, and **neither has been measured:**
+
+- A search first asks one keeper, and the others only for what that one lacks.
+- No slabs are built unasked until the node's replicas have opened.
+
+Next I would count those bytes by their kind, keep a young node from asking all nodes while keepers are still starting, and hold the build back until the groups have leaders.
+
 ## What it costs
 
 - A busy node flushes about every savepoint, where it did for each 64 MB of log. On three saturated nodes, flushes and compactions took 3.3 to 3.5 µs a job, against 2.5 to 3.2 without the rule, which is under 1% of a node either way. Each was one run of about 250,000 jobs, so a long history may cost more.
@@ -62,4 +82,4 @@ Not built: Pebble's own log would bound the replay with no more flushes. But it 
 **A cohort job still waits for slabs,** which are [not durable](slabs-in-nodes.md#memory). Every holder builds its own after a power cut, at about 10 s of a core for 60 million rows, so at least 20 s for a group's 125 million.
 Keeping their file would need a format, a stored key, and a rule for erasures on a node that was away. It would not reach 5 s either: on 200 machines the first jobs once waited 13 s for the disk to give them their columns.
 
-What is left of the ledger's 2.5 s is cold reads: the book, each analyst's last listings, and a check of the stored answers that the new leader serves at once.
+On three processes, what is left of the ledger's 2.5 s is cold reads: the book, each analyst's last listings, and a check of the stored answers that the new leader serves at once.

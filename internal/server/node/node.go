@@ -237,7 +237,8 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.accounts, n.closings = account.New(n.catalog, n.ledger), &catalog.Closings{Catalog: n.catalog}
 	memory := scanning.NewMemory(blockMemory(n.config, size))
 	n.blocks = blockstore.New(blocksFolder, n.transport, n.catalog.View, n.logger)
-	if n.segments, err = n.openSegments(memory); err != nil {
+	started := make(chan struct{})
+	if n.segments, err = n.openSegments(memory, started); err != nil {
 		return err
 	}
 	defer n.segments.Close()
@@ -271,6 +272,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 		return err
 	}
 	defer n.host.Close()
+	close(started)
 	boot.host.Store(n.host)
 	n.transport.Serve(transport.Status, n.serveStatus)
 	n.transport.Serve(transport.Vouch, repair.Voucher{Survey: n.survey}.Serve)

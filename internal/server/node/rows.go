@@ -19,11 +19,11 @@ import (
 )
 
 // openSegments starts the store of segments, which shares its folder with any day blocks.
-func (n *node) openSegments(memory *scanning.Memory) (*segmentstore.Store, error) {
+func (n *node) openSegments(memory *scanning.Memory, started <-chan struct{}) (*segmentstore.Store, error) {
 	countNodes := func() int { return len(n.catalog.View().Nodes) }
 	return segmentstore.Open(segmentstore.Config{
 		Disk: vfs.Default, Dir: blocksFolder, Network: n.transport, Catalog: n.catalog, Vault: vault.Paced(&fencedLink{Link: n.vault, view: n.catalog.View}, countNodes),
-		Spared: n.ledger.Spared, Admission: n.admission, Memory: memory, Logger: n.logger,
+		Spared: n.ledger.Spared, Admission: n.admission, Memory: memory, Started: started, Logger: n.logger,
 		Leads:     n.survey.LeadsCatalog,
 		OldestPin: n.lastingPin,
 	})

@@ -286,7 +286,12 @@ func (f *fetcher) searchBucket(view *catalog.View, dataset *catalog.Dataset, b b
 	_ = f.learnManifests(f.ctx, dataset, b) // one that is out of reach is then sought like any file
 	files, _ := f.manifestCache.liveFiles(dataset, b)
 	files = those(files, f.localDisk.localFiles.lacks)
-	unfound := f.availability.seekOnKeepers(f.ctx, p, b, keysOf(files))
+	// Each node that starts seeks all files of all buckets, and one keeper nearly always has them.
+	unfound, keepers := keysOf(files), those(p.keepers(b), f.config.Network.Up)
+	if len(keepers) > 1 && !before.isSilent && len(before.unfound) == 0 {
+		unfound = f.availability.seekOn(f.ctx, keepers[int(f.self)%len(keepers):][:1], b, unfound)
+	}
+	unfound = f.availability.seekOn(f.ctx, p.keepers(b), b, unfound)
 	if len(unfound) > 0 {
 		everyone := slices.Collect(maps.Keys(view.Peers()))
 		replies := f.askEach(f.ctx, everyone, about(segmentstorepb.FileRequest_SEEK, b, unfound...))
@@ -304,12 +309,12 @@ func (f *fetcher) searchBucket(view *catalog.View, dataset *catalog.Dataset, b b
 	return after, after.isSilent || len(unfound) > 0 || f.manifestCache.hasGivenUpDays(dataset, b)
 }
 
-// seekOnKeepers returns those of the keys that no keeper has.
-func (a *availability) seekOnKeepers(ctx context.Context, p *placement, b bucketID, keys []key) []key {
+// seekOn returns those of the keys that none of some keepers has.
+func (a *availability) seekOn(ctx context.Context, keepers []transport.NodeID, b bucketID, keys []key) []key {
 	if len(keys) == 0 {
 		return nil
 	}
-	nodes := namedBy(keys[0].dataset, a.askEach(ctx, p.keepers(b), about(segmentstorepb.FileRequest_SEEK, b, keys...)))
+	nodes := namedBy(keys[0].dataset, a.askEach(ctx, keepers, about(segmentstorepb.FileRequest_SEEK, b, keys...)))
 	return those(keys, func(k key) bool { return nodes[k] == nil })
 }
 
@@ -338,5 +343,5 @@ func (a *availability) serveSeekOnward(ctx context.Context, request *fileRequest
 	if err != nil {
 		return nil, err
 	}
-	return without(keys, a.seekOnKeepers(ctx, a.placementOf(a.view(), dataset), b, keys)), nil
+	return without(keys, a.seekOn(ctx, a.placementOf(a.view(), dataset).keepers(b), b, keys)), nil
 }

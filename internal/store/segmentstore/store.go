@@ -86,7 +86,9 @@ type Config struct {
 	// Leads is true on the node that should make checkpoints. If it is true on several, they only waste work.
 	Leads func() bool
 	// Spared names the nodes that should scan only what no other holder can. It is called for every scan.
-	Spared    func(transport.NodeID) bool
+	Spared func(transport.NodeID) bool
+	// Started, if set, is closed once the rest of the node has started. No slabs are built unasked until then, since that would take half of a small node.
+	Started   <-chan struct{}
 	Admission *admission.Controller
 	Memory    *scanning.Memory // for the columns that scans have read
 }
@@ -206,7 +208,16 @@ func open(config Config, limits limits) (*Store, error) {
 	s.repeat(s.applying, s.applyLoads)
 	s.repeat(s.searching, s.search)
 	s.repeat(s.checkpointing, newCheckpointer(s).step)
-	s.repeat(s.laying, slabKeeper{s}.step)
+	s.repeat(s.laying, func() time.Duration {
+		if config.Started != nil {
+			select {
+			case <-config.Started:
+			case <-s.ctx.Done():
+				return 0
+			}
+		}
+		return slabKeeper{s}.step()
+	})
 	s.repeat(nil, s.scrub)
 	s.repeat(nil, s.endIdleLoads)
 	s.repeat(nil, func() time.Duration {
