@@ -44,19 +44,18 @@ class Projects:
         self.session.cluster.command("project", *words, interrupt_after=patience)
 
     def ask(self, member: Analyst) -> None:
+        """Asks for all loaded days that a project may read. In a long round the study outgrows those."""
         counted = random.choice(["DISTINCT id", "*"])
-        request = self.request(counted, self.study.first, self.study.last)
+        first, last = max(self.study.first, FIRST_DAY), min(self.study.last, LAST_DAY)
+        request = self.study.request(counted, first, last)
         project = random.choice([LASTING, self.passing or LASTING])
         member.ask(studies.NAME, request | {"rho": 0.000005, "patience": 2, "project": project})
-
-    def request(self, counted: str, first: str, last: str) -> dict[str, Any]:
-        sql = f"SELECT COUNT({counted}) FROM {studies.NAME}.{studies.NAME}"
-        return {"sql": sql, "from": first, "to": last, "reuse": False}
 
     def settle(self) -> None:
         """A stranger takes all that a day has open. A member must then get all that is left for them."""
         day = studies.LAST_DAY
-        stranger, request = self.study.analysts[0], self.request("*", day, day) | {"patience": SETTLE_SECONDS}
+        stranger = self.study.analysts[0]
+        request = self.study.request("*", day, day) | {"patience": SETTLE_SECONDS}
         if available := stranger.available(request, if_refused=0):
             stranger.ask(studies.NAME, request | {"rho": available}, may_cancel=False)
         left = next(left["rho"] for left in self.show(LASTING)["left"] if left["from"] <= day <= left["to"])

@@ -9,12 +9,12 @@ from typing import Any
 
 import model
 from analysts import Analyst
-from session import Session
+from session import SETTLE_SECONDS, Session
 
 NAME = "study"
 FIRST_DAY, LAST_DAY = "2025-06-01", "2025-12-31"
 DAYS_PER_YEAR, FIRST_SHARE, LAST_SHARE = 104, 0.1, 0.5
-CAP_RHO = 1.04
+CAP_RHO, CHEAP_RHO = 1.04, 0.00005
 
 
 class Study:
@@ -23,6 +23,9 @@ class Study:
         session.cluster.must("dataset", "create", self.schema_file(FIRST_SHARE))
         session.cluster.must(*self.load_of(FIRST_DAY, LAST_DAY))
         self.analysts = [Analyst(session, f"study{number}", []) for number in range(2)]
+        # All later jobs have little patience, so in a short round on a busy machine none may be answered.
+        request = self.request("DISTINCT id", FIRST_DAY, "2025-09-15") | {"rho": CHEAP_RHO}
+        self.analysts[0].ask(NAME, request | {"patience": SETTLE_SECONDS}, may_cancel=False)
 
     def schema_file(self, share: float) -> Any:
         unit = {"column": "id", "rows_per_day": 1, "days_per_year": DAYS_PER_YEAR, "patient_share": share}
@@ -50,12 +53,15 @@ class Study:
         """Counts patients, or a day's visits. Dear counts fill the share, and cheap ones go on."""
         if random.random() < 0.8:
             first, last = random.choice([(self.first, "2025-09-15"), ("2025-09-16", self.last)])
-            counted, rho = "DISTINCT id", 0.05 if random.random() < 0.1 else 0.00005
+            counted, rho = "DISTINCT id", 0.05 if random.random() < 0.1 else CHEAP_RHO
         else:
             first = last = random.choice([self.first, self.last])
             counted, rho = "*", 0.0001
-        request = {"sql": f"SELECT COUNT({counted}) FROM {NAME}.{NAME}", "from": first, "to": last}
-        analyst.ask(NAME, request | {"rho": rho, "reuse": False, "patience": 2})
+        analyst.ask(NAME, self.request(counted, first, last) | {"rho": rho, "patience": 2})
+
+    def request(self, counted: str, first: str, last: str) -> dict[str, Any]:
+        sql = f"SELECT COUNT({counted}) FROM {NAME}.{NAME}"
+        return {"sql": sql, "from": first, "to": last, "reuse": False}
 
 
 def faults_in(answers: list[Any], export: list[Any], is_lossless: bool) -> Iterator[tuple[str, str]]:
