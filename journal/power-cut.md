@@ -69,6 +69,7 @@ I did not trace those bytes. By reading, a node that starts seeks every file of 
 - A search first asks one keeper, and the others only for what that one lacks.
 - No slabs are built unasked until the node's replicas have opened.
 
+Neither removes what I now suspect most. Nodes open their segments within about a second of each other, so the earlier ones find no keeper for many buckets. Each such bucket has its whole list of files sent to all 200 nodes, and the search then pauses for up to 5 s.
 Next I would count those bytes by their kind, keep a young node from asking all nodes while keepers are still starting, and hold the build back until the groups have leaders.
 
 ## What it costs
