@@ -34,6 +34,8 @@ A steady scan is *bunched* if it has a filter, and all of its measures are count
 Point 3 first had only the queue's one secret start. Then the rows before the added one and those after it each have the same law as without it, but not their sum, since one phase decides both. If pairs of stray rows
 were quicker within a bunch than across two, a million of them would have made that visible. The fresh draw for each tile is the mend, and costs 15 ns a tile.
 
+A further reading found no hole after that mend. On real nodes, 560 filtered counts with 60% equal keys were right within their noise, and profiles showed that some were bunched.
+
 ## Measured
 
 One row in 128 went to a random slot, among rows that repeated 1, 2, 16 or 17 slots or were all random. A stream of 128 KB passed through the cache before every 8,192 rows. These are the greatest of those five cases' medians,

@@ -172,6 +172,8 @@ Point 1 still holds. Whether work waits for a core is what any request can see b
 [An earlier trial](steady-scatters.md#fuller-convoys-which-are-not-kept) saw one job wait for 21 s. By reading, a convoy queues as one of its users, and that user's later, shorter work may pass it for 100 times its length.
 That is 21 s for a convoy of 210 ms, and with one convoy to a class every other user's scans wait behind it. The limit of 100 ms is for that case. It is looked at whenever a scan arrives or a convoy ends.
 
+A second reading, against `dispatch` and `Cores.Contended`, found no hole.
+
 ## Not built
 
 | Idea | Why not |

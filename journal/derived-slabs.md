@@ -76,6 +76,8 @@ On a quiet Zen 3 the slowest job of a night took 3.5, 3.5 and 3.4 s before, and 
 That wait is two builds of about 0.95 s, and one's ticks. A build takes 1.4 times its allowance, since the jobs that the last one released share its cores. Touching its fresh pages adds 0.02 to 0.7 s, which writing into
 the set before the last would save. That set's bits could then outlast an erasure, so it was not tried.
 
+A second reading found no hole in the overlap. It found that derivations [move more patients than a job's jitter allows for](bugs/lanes-moved.md), with or without these changes.
+
 ## What stood in the way of 2 s in 0.6.0
 
 These are twelve loads on one busy node, with scans on all four cores. A build takes 0.3 to 0.5 s for its ticks, 0.02 to 0.6 s to touch its pages, and 1.35 s for an allowance of 0.9, since jobs share the cores.

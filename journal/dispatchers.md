@@ -37,6 +37,8 @@ Each holder [waits out an allowance](waiting-for-cold-work.md) the first time th
 3. **The work keeps its allowance,** and its columns count as warm only after that. A node does such work for two scans at once, and keeps the place until the allowance has ended. A third is turned away with none.
 4. Only a charged job causes the work, as before.
 
+A second reading of both arguments found no way to read a bucket twice in one pass: a request with several batches is never turned away as cold.
+
 ## Most plain scans had never been offered
 
 The first run on real machines showed plain scans that began 2 to 4 ms after their job's charge, and so had passed no dispatcher. Whether a scan is long was estimated from its bucket's manifest, and a node that lacked it took the scan for short.

@@ -35,6 +35,8 @@ a NULL in a column that was declared never NULL put a number at the corner of th
 
 A job that 0.6.0 priced and that still waits has noise for the old bound. It is planned again only if that noise covers the new bound, and is otherwise cancelled with no charge.
 
+A second reading of the banded squares found no hole: the bands are disjoint, and each one's column clamps it to its top.
+
 ## A released variance
 
 A variance *V* that is read with noise of deviation τ is taken at *V* + 1.5τ²/(*V* + the rest + τ), and at least half of that margin. The margin is Student's correction when τ is small, and about 1.5τ when *V* is lost.

@@ -44,6 +44,8 @@ Step 1 needs only that each level's shares add up to at most 1, so two releases 
 The gain is calculated. On 200 machines the slowest 1% of scans work for 140 ms with their delay, so a repeat saves them at most 0.27 s. On 20 processes a job that was 0.7 s of delay took 4.8 s after a cut, under the old series.
 A factor of 3.4 would need a tenth of the price, which lengthens every first delay by 4%, and was not taken.
 
+A second reading found that the shares add up to 1, and that no level mixes the two series.
+
 ## A longer delay causes no further try
 
 Otherwise each try could fail for its length, and the next be longer still. But nothing ends a scan for its age. Charged work has no deadline, a scan's call has none, and no scan is hedged.

@@ -27,6 +27,8 @@ A circuit with over 8 MB of scratch memory may wait for memory in any gate, so i
 With 400 runnable threads on 32 cores, the jobs of the cohort mix took 0.26 to 0.94 of the closer bound in their two tallest tiers, where most of the sum lies. The circuits that wait for memory, and so keep the old bound, took 0.46 to 1.02 of that.
 One small circuit took 1.5 times the closer bound in its only slab of the tallest tier, with cold caches, and 0.7 in the middle tiers.
 
+A second reading found that the code follows this table, and that its times are known for one processor only. Four minutes of `bench/lanes-timing` on a busy machine showed no leak (|z| < 2), but could have seen only milliseconds.
+
 ## Paying on all days is too dear
 
 All jobs together could fit a reserve, if each job's (*d*/*s*)²/2 were in proportion to its part of all the budget of all days. A patient with one kept day bounds that reserve: 1% of a day's cap, or 1% of `patient_share` × ρ if that is more.

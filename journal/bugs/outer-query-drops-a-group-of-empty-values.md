@@ -17,3 +17,5 @@ Counting both searches took a query of ages past the limit on planning, and so d
 The first remedy refused such a query, unless one of the group's keys named it as `unknown` does. Now an unnamed group is listed if its noisy count passes a margin that noise alone passes in one answer in 2,000.
 A group with fewer rows than that is left out, as `HAVING` would leave it, and a note says so. Only a query with no plain count is still refused, since a sum of 0 can't show that a group is empty.
 None of the random test's 300 queries is refused for this any more. `TestAnOuterMeanCountsAnUnnamedGroupOfEmptyValuesOnlyIfItHasRows` tries it with and without noise.
+
+**What stays wrong.** Where the keys read one column, and no condition ties it to another, `searchGroups` skips the problem, and the listed codes include NULL. So with two `CASE`s of `age` the empty group still counts, and a mean of 2,500 reads 1,667.
