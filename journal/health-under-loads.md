@@ -36,3 +36,6 @@ A removal also overlooks the answers that the leaving node took in the last 10 s
 - A plain `ration status` under steady large loads still says that one is to be merged, which is true.
 - A node that is slow keeps the cluster unhealthy. It holds up a removal only if its disk of rows hangs.
 - A node of 0.4.0 reports no such version, and is judged as before.
+- Under steady loads the next merge waits five times as long as the last one took, with no bound, and a wait for health needs that merge. On four cores, merges in `test/together` took up to 7 s and waits up to 35 s.
+  Beside a whole CI at a load of 150 on 32 cores, its waits for health took 150 to 190 s, and with three clusters on four cores two passed the 300 s that it allows.
+  A bound would make a large history be rewritten more often. Letting a wait for health start the merge would not. Neither has been tried.
