@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ration/internal/catalog"
+	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
 	"ration/internal/day"
 	"ration/internal/ledger/client/relay"
@@ -90,13 +91,13 @@ func (c *Client) everyShard() []int {
 	return shards
 }
 
-// ArrangeRelays chooses the relays from a view of the catalog.
-func (c *Client) ArrangeRelays(view *catalog.View) {
+// ArrangeRelays chooses the relays from a view of the catalog, and a placement that has each shard's preferred leader first.
+func (c *Client) ArrangeRelays(view *catalog.View, placement replica.Placement) {
 	var nodes []transport.NodeID
 	for _, node := range view.NodesIn(catalog.Active) {
 		nodes = append(nodes, node.ID)
 	}
-	c.relays.Arrange(nodes, func(shard int) []transport.NodeID { return view.Placement[catalog.ShardGroup(shard)] })
+	c.relays.Arrange(nodes, func(shard int) []transport.NodeID { return placement[catalog.ShardGroup(shard)] })
 }
 
 // Receive takes what another node gave to its Host's SendNode.

@@ -11,11 +11,13 @@ import (
 
 // Connect returns the client of a real node, whose replicas must not have started yet.
 // Calling stop fails the calls that are under way.
-func Connect(network *transport.Transport, cat *catalog.Catalog, replicas *replica.Host) (c *Client, stop func()) {
+func Connect(
+	network *transport.Transport, cat *catalog.Catalog, replicas *replica.Host, placementOf func(*catalog.View) replica.Placement,
+) (c *Client, stop func()) {
 	h := &host{network: network, catalog: cat, replicas: replicas, Runtime: NewRuntime()}
 	c = New(network.Self(), h, relay.ThresholdsFor(runtime.GOMAXPROCS(0)))
 	c.behindMark, c.expect = cat.BehindMark, network.Expect
-	cat.Watch(c.ArrangeRelays)
+	cat.Watch(func(view *catalog.View) { c.ArrangeRelays(view, placementOf(view)) })
 	network.Handle(transport.JobReply, func(_ transport.NodeID, bundle []byte) { c.Receive(bundle) })
 	network.OnSilent(c.NodeSilent)
 	replicas.OnLeader(func(group replica.GroupID) {

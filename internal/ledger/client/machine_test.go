@@ -27,7 +27,7 @@ func TestALeaderDecidesNothingOnAnOlderCatalogThanItsNodeHasHad(t *testing.T) {
 	}
 	cluster.Network.Isolate(2, true)
 	old := cluster.Open(2)
-	c, stop := Connect(cluster.Transport(2), old, replica.New(replica.Config{Transport: cluster.Transport(2)}))
+	c, stop := Connect(cluster.Transport(2), old, replica.New(replica.Config{Transport: cluster.Transport(2)}), catalogsPlacement)
 	defer stop()
 	shard := c.Machine(catalog.ShardGroup(0), kv.Memory{})
 	shard.Lead(1)
@@ -57,7 +57,7 @@ func TestDrainingNodesAreGivenJobsOnlyIfNoOtherIsUp(t *testing.T) {
 func TestAShardFollowsOnlyACatalogThatNamesItsEpoch(t *testing.T) {
 	cluster := catalogtest.New(t, 1, 1, 1)
 	own := cluster.Catalog(1)
-	c, stop := Connect(cluster.Transport(1), own, replica.New(replica.Config{Transport: cluster.Transport(1)}))
+	c, stop := Connect(cluster.Transport(1), own, replica.New(replica.Config{Transport: cluster.Transport(1)}), catalogsPlacement)
 	defer stop()
 	epoch, err := shipping.FirstEpoch.Next(1)
 	store := kv.Memory{}
@@ -71,3 +71,5 @@ func TestAShardFollowsOnlyACatalogThatNamesItsEpoch(t *testing.T) {
 		t.Fatal("afterwards only the new one should", err)
 	}
 }
+
+func catalogsPlacement(view *catalog.View) replica.Placement { return view.Placement }

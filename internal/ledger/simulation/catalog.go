@@ -174,7 +174,7 @@ func (n *node) learn(view *catalog.View) {
 	n.view = view
 	n.learnPlacement(n.placement) // a restore gives it to another group
 	if n.process != nil {
-		n.process.client.ArrangeRelays(view)
+		n.process.client.ArrangeRelays(view, view.Placement)
 	}
 }
 

@@ -92,7 +92,7 @@ func (n *node) start() {
 	n.logf("node %d starts", n.id)
 	p.client = client.New(n.id, host{p}, n.relays)
 	p.client.Finisher.Serve(worker{p})
-	p.client.ArrangeRelays(n.view)
+	p.client.ArrangeRelays(n.view, n.view.Placement)
 	p.router = core.NewRouter(n.id, p, n.presentPlacement(), n.nodeIDs, func(group core.GroupID) { p.client.LeaderChanged(shardOf(group)) })
 	p.step(func() {
 		if p.failure = p.openDisk(); p.failure == nil {

@@ -63,6 +63,7 @@ type node struct {
 	catalog      *catalog.Catalog
 	blocks       *blockstore.Store
 	segments     *segmentstore.Store
+	leaders      segmentstore.Leaders
 	vocabularies *vocabularystore.Store
 	migrator     *migration.Migrator
 	closings     *catalog.Closings
@@ -230,7 +231,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	joined := sync.OnceFunc(func() { n.noteJoined(disks) })
 	n.host.OnLeader(func(replica.GroupID) { joined() })
 	var stopCalls func()
-	n.ledger, stopCalls = client.Connect(n.transport, n.catalog, n.host)
+	n.ledger, stopCalls = client.Connect(n.transport, n.catalog, n.host, n.leaders.Placement)
 	defer stopCalls()
 	n.ledger.Frozen, n.ledger.Fenced, n.ledger.MemoryBytes = n.survey.FrozenShards, n.shardIsFenced, size.MemoryBytes
 	n.ledger.IsLed = n.survey.HearsLeaderOf
@@ -266,7 +267,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.securityLog = openSecurityLog(n.config, n.transport, n.logger)
 	defer n.securityLog.Close()
 	n.signOn = &signon.Service{Catalog: n.catalog, Logger: n.logger}
-	n.host.SetPlacement(n.catalog.View().Placement)
+	n.host.SetPlacement(n.leaders.Placement(n.catalog.View()))
 	n.catalog.Start(func(proposal []byte) { n.host.Send(catalog.Group, proposal) })
 	if err := n.host.Start(); err != nil {
 		return err

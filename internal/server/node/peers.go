@@ -3,8 +3,11 @@ package node
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"ration/internal/catalog"
+	"ration/internal/cluster/replica"
 	"ration/internal/cluster/transport"
 )
 
@@ -12,13 +15,15 @@ import (
 // and the replicas.
 func (n *node) followArrangement(stop context.CancelCauseFunc) {
 	var arranged uint64
+	var placed replica.Placement
 	n.catalog.Watch(func(view *catalog.View) {
-		if max(view.Arranged, view.Restored) == arranged {
+		placement := n.leaders.Placement(view)
+		if max(view.Arranged, view.Restored) == arranged && maps.EqualFunc(placement, placed, slices.Equal) {
 			return
 		}
-		arranged = max(view.Arranged, view.Restored)
+		arranged, placed = max(view.Arranged, view.Restored), placement
 		n.transport.SetPeers(n.peers(view))
-		n.host.SetPlacement(view.Placement)
+		n.host.SetPlacement(placement)
 		if isRemoved(view, n.transport.Self()) {
 			stop(ErrRemoved)
 		}
