@@ -27,3 +27,8 @@ Release 0.6.0 can't read either, so both wait for release 7. The first savepoint
 ## What is left
 
 The bound is a formula, and not a setting. If every job of a year asked for a different range of a century, 900 analysts' curves would take about 500 MB.
+
+## What it costs
+
+`BenchmarkChargeThreeYears` took 1.3 to 2.1 s of processor time for 600,000 charges before, and 1.8 to 2.1 s after, in three runs each on a busy machine. So any cost is within that noise.
+A pass that grants 100,000 jobs of three years took 2.3 and 3.4 s before, and 1.7 and 1.8 s after.

@@ -28,3 +28,24 @@ What must hold is that a store is called `sound` only once it has each file that
 
 **What a crash can leave.** A process that dies knew of misses that nobody else does. Those files were either never confirmed, and their owners write them again, or they are in two stores.
 Rule 2 gives the third store those of recent answers. An old answer that was being copied again just then, as in a backfill, keeps two copies until the scrub reads it, within a week.
+
+## Measured
+
+`test/known/mended/year-of-answers-is-listed-again.py` runs three nodes on three buckets in memory. Each lists 11 million old answers, which are only names, and the third fails one call in a hundred.
+
+| | Pages of answers listed, in two runs | Healthy after |
+|---|---|---|
+| The third store returns from ten seconds away | 12 and 15 | 2.0 s and 1.9 s |
+| A node is killed and starts again | 479 and 495 | 5.7 s and 8.4 s |
+| One whole listing of each store, by calculation | 33,000 | |
+
+Before these rules, neither was healthy within the 60 seconds that it was given, and they had listed 1,303 and 3,584 pages of answers by then.
+The rules were not measured one by one. Rule 5 alone would let a whole comparison end, and rule 1 makes it short.
+Tidying lists only a dataset's rows, so it never grew with the number of jobs.
+
+## What is left
+
+- A lost store, a growth and the upgrade from 0.6.0 still compare every name, which was not run at this size. Splitting the prefixes adds about half as many pages again, by calculation.
+- How far a comparison has got is only in the memory of the catalog's leader. Its successor lists again, but copies nothing twice.
+- A span is one range. A store that misses an old answer and a new one is compared for all the time between them.
+- Small files of answers are still never merged. In a folder, a year of them makes nearly a million subfolders, whose names a narrow listing still reads.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A year of 30,000 jobs a day is a ledger of about 3.6 GB, or 900 parts of a snapshot. Release 0.6.0 sent all of them again after one failed write, under a new ID, and left the old ones
+A year of 30,000 jobs a day is a ledger of about 3.6 GB, or 900 parts of a snapshot in release 0.6.0. That release sent all of them again after one failed write, under a new ID, and left the old ones
 in the vault until it was full. It also sent all of them before any job could run, whenever the few entries that the vault lacked were no longer in the leader's memory.
 
 ## The design

@@ -23,3 +23,15 @@ A base has a lower index than its successor. [A sweep](resuming-uploads.md) leav
 
 A reused part has the very bytes that would have been sent. So the vault keeps nothing that the machine has forgotten.
 If a file of the base is found damaged, before or after the successor is named, the leader sends a snapshot with no base.
+
+## What it gains and costs
+
+With [a year of jobs](long-history.md#a-year-of-jobs-with-a-vault), a day's snapshot sent 93 MB and 98 MB in place of 3,580 MB. It still reads and hashes the whole state, in about 35 s of processor time.
+
+Two replicas lay their archives out differently. So the first snapshot after a change of leader sends most of the state again, in the background. So does one after a file was found damaged.
+
+| Option | Why not |
+|---|---|
+| Snapshots less often as the state grows | Seeds would stay in the vault for weeks. |
+| Parts that are named by their hash alone | A paused leader could delete a name that a later snapshot has written again. |
+| Cuts that follow from the content | They need no list of keys, but a least size makes them slow to fall back into step after a change. |

@@ -7,7 +7,7 @@
 **Cause.** A snapshot ended at its first failed part, and began again under a new ID. Only a snapshot that had succeeded led to any deletion.
 
 **Fix.** [A part is sent again, and a leader deletes abandoned snapshots.](../resuming-uploads.md) The same script now leaves one snapshot, in 118 MB.
-A vault that 0.6.0 had filled answered a job 35 seconds after its nodes started with this release, on a machine with a load of about 100. Ten of those seconds are the sweep's patience.
+A vault that 0.6.0 had filled answered a job 20 and 35 seconds after its nodes started with this release, on a machine with a load of about 100. Ten of those seconds are the sweep's patience.
 
 **Tests.** `TestEachPartIsSentOnceThoughManyWritesFail`, `TestASnapshotGoesOnAfterAnOutage`, `TestAVaultThatAbandonedSnapshotsHaveFilledServesAgain`, `TestASnapshotThatDoesNotFitMakesWayForTheRecord`,
 and in `test/known/mended`, `failed-snapshots-fill-the-vault.py` and `vault-that-snapshots-have-filled-serves-again.py`.

@@ -10,6 +10,7 @@ The control's bucket fails no write until it is full.
 import itertools
 import os
 import signal
+import subprocess
 import time
 
 import history_vault
@@ -49,7 +50,8 @@ full, began, cluster.binary = history_vault.size(bucket), time.time(), present
 cluster.restart(0, 1, 2, wait=False)
 answered, reason = history_vault.ask(cluster, "afterwards", 120)
 waited = time.time() - began
-drill = cluster.cli("vault", "drill", "--config", cluster.dir / "config/node1", check=False)
+command = [present, "vault", "drill", "--config", cluster.dir / "config/node1"]
+drill = subprocess.run(command, capture_output=True, text=True)
 lab.verdict(
     answered and drill.returncode == 0,
     f"the bucket went from {full >> 20} to {history_vault.size(bucket) >> 20} MB; after {waited:.0f} s a job "
