@@ -112,6 +112,9 @@ func changesAfter(view *catalog.View, after uint64) *pb.Configure {
 	for shard := 0; view.Restored != 0 && shard < view.Shards; shard++ {
 		configure.Epochs = append(configure.Epochs, uint64(view.Epoch(shard)))
 	}
+	if view.Allows(catalog.Release070) {
+		configure.Release = uint32(view.Release)
+	}
 	if view.Allows(catalog.Release060) {
 		configure.ReadableFormat = state.FormatV5
 	} else if view.Allows(catalog.Release040) {

@@ -21,12 +21,18 @@ type catalogCopy struct {
 
 	catalogVersion uint64
 	meanings       uint64                    // see meaning.go
+	release        uint32                    // the highest in any Configure
 	fork           *pb.Fork                  // nil unless the catalog has lost a history
 	revocations    map[uint32]*pb.Revocation // by user
 	datasets       map[uint32]*Dataset
 	crowding       budget.Crowding
 	epochs         []uint64 // as in the last Configure
 }
+
+const releaseOf070 = 7
+
+// isPast060 reports whether no node has release 0.6.0, or can go back to it.
+func (c *catalogCopy) isPast060() bool { return c.release >= releaseOf070 }
 
 // configure follows the catalog. From this entry on, every charge is under the
 // new revocations, limits and loads. A cap is read once, so nothing can raise it.
@@ -75,7 +81,7 @@ func (s *Shard) configure(configure *pb.Configure) {
 		s.store.Set(numberedKey(prefixRevocation, revocation.User), pb.Encode(revocation))
 	}
 	s.changeAllowance(configure.Allowance)
-	s.epochs, s.meanings = configure.Epochs, configure.Meanings
+	s.epochs, s.meanings, s.release = configure.Epochs, configure.Meanings, max(s.release, configure.Release)
 	s.setCrowding(s.crowding)
 	s.catalogVersion, s.readableFormat = configure.CatalogVersion, max(s.readableFormat, configure.ReadableFormat)
 }

@@ -58,7 +58,7 @@ func (x *reuseIndex) offerUnder(key []byte, job *pb.Job, offered accuracy, histo
 	if rows.now != rows.filed {
 		draw.DataVersion = rows.now
 	}
-	if !isKnown && !unreadable && x.catalogCopy.knowsMeanings() {
+	if !isKnown && !unreadable && x.catalogCopy.isPast060() {
 		draw.Filing = &pb.Filing{Filed: rows.filed, Erased: rows.erased}
 	} else if earlier := x.originalsUnder(key); earlier != nil {
 		if originals, isFiled := x.withDraw(earlier, draw, rows, unreadable); isFiled {

@@ -49,7 +49,7 @@ func TestDrawsThatAreFiledUnreadGiveTheSameLists(t *testing.T) {
 				clear(twins.forgetful.offers)
 			}
 			if step >= int(seed%10) {
-				twins.forgetful.meanings = 1
+				twins.forgetful.release = releaseOf070
 			}
 			unreadable := random.IntN(20) == 0
 			twins.steady.offerForReuse(job, 0, unreadable)
@@ -82,7 +82,7 @@ func (s *countedStore) Range(start, end []byte) iter.Seq2[[]byte, []byte] {
 
 func TestARestartedReplicaFilesADrawWithoutReading(t *testing.T) {
 	s := newTwinShard(new(budget.Sharing)).steady
-	s.meanings = 1
+	s.release = releaseOf070
 	s.offerForReuse(countJob(1, 2), 0, false)
 	store := &countedStore{Store: s.store}
 	s = restarted(s, store)

@@ -114,7 +114,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	requireFormat(header.Format)
 	s.format, s.clockMillis, s.fork = header.Format, header.ClockMillis, header.Fork
 	s.catalogVersion, s.waiting.tickets, s.listings.old = header.CatalogVersion, header.Tickets, header.Listings
-	s.oldUntold, s.readableFormat, s.meanings = header.OldUntold, header.ReadableFormat, header.Meanings
+	s.oldUntold, s.readableFormat, s.meanings, s.release = header.OldUntold, header.ReadableFormat, header.Meanings, header.Release
 	s.relisting, s.intactEpochs, s.shippedEdition = header.Relisting, header.IntactEpochs, header.ShippedEdition
 	s.allowance, s.edition, s.epoch, s.epochs = header.Allowance, header.Edition, shipping.Epoch(header.Epoch), header.Epochs
 	for _, stored := range header.Datasets {
@@ -168,14 +168,14 @@ func (c *catalogCopy) DatasetIDs() []uint32 { return slices.Sorted(maps.Keys(c.d
 func (s *Shard) Savepoint() {
 	header := &pb.Header{
 		Format: s.format, ReadableFormat: s.readableFormat, CatalogVersion: s.catalogVersion, ClockMillis: s.clockMillis, Fork: s.fork,
-		Tickets: s.waiting.tickets, Listings: s.listings.old, Holds: s.OpenHolds(), Meanings: s.meanings,
+		Tickets: s.waiting.tickets, Listings: s.listings.old, Holds: s.OpenHolds(), Meanings: s.meanings, Release: s.release,
 		Untold: s.arrivals.untold, ToldBytes: s.arrivals.toldBytes, Arrivals: s.arrivals.unlocked, OldUntold: s.oldUntold,
 		Allowance: s.allowance, Edition: s.edition, Epoch: uint64(s.epoch), Epochs: s.epochs, Relisting: s.relisting, Crowding: s.crowding,
 		IntactEpochs: s.intactEpochs, ShippedEdition: s.shippedEdition,
 	}
 	for _, id := range s.DatasetIDs() {
 		d := s.datasets[id]
-		if s.knowsMeanings() {
+		if s.isPast060() {
 			d.book.Compact()
 		}
 		d.book.Savepoint(func(key, value []byte) {

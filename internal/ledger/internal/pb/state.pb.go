@@ -2249,6 +2249,7 @@ type Header struct {
 	OldUntold [][]byte `protobuf:"bytes,19,rep,name=old_untold,json=oldUntold,proto3" json:"old_untold,omitempty"`
 	// See Configure.
 	ReadableFormat uint32     `protobuf:"varint,20,opt,name=readable_format,json=readableFormat,proto3" json:"readable_format,omitempty"`
+	Release        uint32     `protobuf:"varint,190,opt,name=release,proto3" json:"release,omitempty"`
 	Meanings       uint64     `protobuf:"varint,60,opt,name=meanings,proto3" json:"meanings,omitempty"`
 	Allowance      *Allowance `protobuf:"bytes,50,opt,name=allowance,proto3" json:"allowance,omitempty"`
 	Epochs         []uint64   `protobuf:"fixed64,51,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
@@ -2383,6 +2384,13 @@ func (x *Header) GetOldUntold() [][]byte {
 func (x *Header) GetReadableFormat() uint32 {
 	if x != nil {
 		return x.ReadableFormat
+	}
+	return 0
+}
+
+func (x *Header) GetRelease() uint32 {
+	if x != nil {
+		return x.Release
 	}
 	return 0
 }
@@ -3687,7 +3695,9 @@ type Configure struct {
 	// By shard. It is empty until one has been restored.
 	Epochs []uint64 `protobuf:"fixed64,51,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	// See catalog.View.Meanings. It is zero until every node runs 0.5.0.
-	Meanings      uint64 `protobuf:"varint,60,opt,name=meanings,proto3" json:"meanings,omitempty"`
+	Meanings uint64 `protobuf:"varint,60,opt,name=meanings,proto3" json:"meanings,omitempty"`
+	// The cluster's release number. Absent while some node has release 0.6.0.
+	Release       uint32 `protobuf:"varint,190,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3774,6 +3784,13 @@ func (x *Configure) GetEpochs() []uint64 {
 func (x *Configure) GetMeanings() uint64 {
 	if x != nil {
 		return x.Meanings
+	}
+	return 0
+}
+
+func (x *Configure) GetRelease() uint32 {
+	if x != nil {
+		return x.Release
 	}
 	return 0
 }
@@ -4966,7 +4983,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"archiveEndJ\x04\b\x05\x10\x06\"6\n" +
 	"\x06Filing\x12\x14\n" +
 	"\x05filed\x18\x01 \x01(\x04R\x05filed\x12\x16\n" +
-	"\x06erased\x18\x02 \x01(\x04R\x06erased\"\xa2\x06\n" +
+	"\x06erased\x18\x02 \x01(\x04R\x06erased\"\xbd\x06\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x18\n" +
@@ -4982,7 +4999,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"told_bytes\x18\x12 \x03(\rR\ttoldBytes\x12\x1d\n" +
 	"\n" +
 	"old_untold\x18\x13 \x03(\fR\toldUntold\x12'\n" +
-	"\x0freadable_format\x18\x14 \x01(\rR\x0ereadableFormat\x12\x1a\n" +
+	"\x0freadable_format\x18\x14 \x01(\rR\x0ereadableFormat\x12\x19\n" +
+	"\arelease\x18\xbe\x01 \x01(\rR\arelease\x12\x1a\n" +
 	"\bmeanings\x18< \x01(\x04R\bmeanings\x126\n" +
 	"\tallowance\x182 \x01(\v2\x18.ration.ledger.AllowanceR\tallowance\x12\x16\n" +
 	"\x06epochs\x183 \x03(\x06R\x06epochs\x12\x18\n" +
@@ -5086,7 +5104,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x01(\bR\x04held\"Y\n" +
 	"\aResolve\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12\x1c\n" +
-	"\tcommitted\x18\x02 \x01(\bR\tcommitted\"\xe9\x02\n" +
+	"\tcommitted\x18\x02 \x01(\bR\tcommitted\"\x84\x03\n" +
 	"\tConfigure\x12'\n" +
 	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\x128\n" +
 	"\bdatasets\x18\x02 \x03(\v2\x1c.ration.ledger.DatasetChangeR\bdatasets\x12;\n" +
@@ -5095,7 +5113,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x0freadable_format\x18\x05 \x01(\rR\x0ereadableFormat\x126\n" +
 	"\tallowance\x182 \x01(\v2\x18.ration.ledger.AllowanceR\tallowance\x12\x16\n" +
 	"\x06epochs\x183 \x03(\x06R\x06epochs\x12\x1a\n" +
-	"\bmeanings\x18< \x01(\x04R\bmeanings\"6\n" +
+	"\bmeanings\x18< \x01(\x04R\bmeanings\x12\x19\n" +
+	"\arelease\x18\xbe\x01 \x01(\rR\arelease\"6\n" +
 	"\x04Fork\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\"\xa5\x01\n" +

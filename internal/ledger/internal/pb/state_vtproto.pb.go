@@ -1902,6 +1902,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Release != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Release))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Crowding != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Crowding))
 		i--
@@ -3445,6 +3452,13 @@ func (m *Configure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Release != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Release))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Meanings != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Meanings))
@@ -5327,6 +5341,9 @@ func (m *Header) SizeVT() (n int) {
 	if m.Crowding != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Crowding))
 	}
+	if m.Release != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Release))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5945,6 +5962,9 @@ func (m *Configure) SizeVT() (n int) {
 	}
 	if m.Meanings != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Meanings))
+	}
+	if m.Release != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Release))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12004,6 +12024,25 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Release", wireType)
+			}
+			m.Release = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Release |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15236,6 +15275,25 @@ func (m *Configure) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Meanings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Release", wireType)
+			}
+			m.Release = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Release |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
