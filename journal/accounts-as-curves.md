@@ -15,6 +15,8 @@ An export says how many runs repeat an account, so a scheduler's pass over waiti
 
 Release 0.6.0 can't read either, so both wait for release 7. The first savepoint after that writes all the new records. One new record shows that every old one is out of date, so the old ones are deleted at leisure, 20,000 at a savepoint.
 
+A tester found that [they did not wait](bugs/new-accounts-before-the-upgrade-ends.md). With that fixed, each analyst's spend equalled their answers' charges through an upgrade under load, a return to 0.6.0, crashes and a restore.
+
 ## Options
 
 | Option | Why not |

@@ -23,6 +23,8 @@ If the one keeper fails, the next is asked at once. If it only hangs, the next i
 
 A dry run needs a run's rows again only for spans, or to see which emptied days crowd rows out. Otherwise it forgets each run once that is tallied. The bucket's model checks that the tallies stay the same.
 
+A second reader compared 15 dry runs of one table with their commits, under three sets of limits, and the reports agreed. A folder's later tables can drop more than its dry run says, as in 0.6.0.
+
 | Not built | Why |
 |---|---|
 | Keep the dry run's state for the commit | The earlier tables' commits give patients their numbers and use up their days, so it is the wrong state. |

@@ -23,7 +23,8 @@ Replicas differ in their caches, so one may append a draw that another files at 
 
 A key gets one more value only when a replica has forgotten it: after a restart, a snapshot, or 900,000 other keys. So nobody can make one key's values many.
 
-A second reader found no flaw. `TestDrawsThatAreFiledUnreadGiveTheSameLists` compares a replica that reads at once with one that forgets and restarts, through loads, erasures and rollbacks.
+A second reader found no flaw in the argument. A tester then found that [the code did not keep rule 5](bugs/new-accounts-before-the-upgrade-ends.md). With that fixed, 150 questions got the same free answers whichever node was down, through an upgrade and a restore.
+`TestDrawsThatAreFiledUnreadGiveTheSameLists` compares a replica that reads at once with one that forgets and restarts, through loads, erasures and rollbacks.
 
 ## What it gains, and the options
 

@@ -39,6 +39,8 @@ The record then lacks files until the leader's next check replaces them, which i
 
 No rule can close that gap. Only a swap of the record can fence W, a full vault takes no swap, and a paused upload has the same files as a failed one.
 
+A second reader killed one leader in mid-upload and paused another for 14 seconds. Their parts were deleted, and [the restores](reusing-parts.md#why-trimming-is-still-safe) lost nothing. A full vault was not tried.
+
 ## The answers of an attach
 
 The catalog's leader copies all earlier answers in the order of their keys, and only it knew how far it had got. So each change of leader began the copying again.

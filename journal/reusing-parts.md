@@ -35,3 +35,5 @@ Two replicas lay their archives out differently. So the first snapshot after a c
 | Snapshots less often as the state grows | Seeds would stay in the vault for weeks. |
 | Parts that are named by their hash alone | A paused leader could delete a name that a later snapshot has written again. |
 | Cuts that follow from the content | They need no list of keys, but a least size makes them slow to fall back into step after a change. |
+
+A second reader found no flaw. Four snapshots of one shard, three of them with a base, passed drills and three restores of everything with equal balances. One leader was killed in mid-upload and one paused, and a tenth of the parts' writes reported failure.
