@@ -188,6 +188,25 @@ func TestAnOuterMeanCountsAnUnnamedGroupOfEmptyValuesOnlyIfItHasRows(t *testing.
 	}
 }
 
+func TestAnOuterMeanCountsEmptyValuesOfOneColumnOnlyIfTheyHaveRows(t *testing.T) {
+	dataset := eventsOf("age: {type: integer, min: 0, max: 110}")
+	const mean = `SELECT AVG(c), COUNT(*) FROM (SELECT %s c FROM t
+		GROUP BY CASE WHEN age < 50 THEN 1 ELSE 0 END, CASE WHEN age >= 50 THEN 1 ELSE %s END) u`
+	unnamed, rows := fmt.Sprintf(mean, "COUNT(*)", "0"), rowsOf(dataset, "1,10", "2,20", "3,60", "4,70")
+	wantMended(t, dataset, rows, unnamed, "[[2 2]]")
+	wantMended(t, dataset, rowsOf(dataset, "1,10", "2,20", "3,30", "4,60", "5,70", "6,"), unnamed, "[[2 3]]")
+	wantRefused(t, dataset, fmt.Sprintf(mean, "SUM(age)", "0"), syntax.TooComplex)
+
+	older := must(Prepare(must(Parse(unnamed)).Under(expr.Sampler060), dataset, year2026, hugeRho))
+	if got := runExactly(older, dataset, rows).Rows; fmt.Sprint(got[0][1]) != "3" {
+		t.Errorf("a retry under sampler 5 has changed to %v", got)
+	}
+	named := fmt.Sprintf(mean, "COUNT(*)", "CASE WHEN age IS NULL THEN 2 ELSE 0 END")
+	if must(Prepare(must(Parse(named)), dataset, year2026, hugeRho)).Mends(expr.Sampler060) {
+		t.Error("a group that its key names has changed")
+	}
+}
+
 func TestAnOuterQueryIsRefusedIfRoundingCouldChangeWhatItMakesOfAKey(t *testing.T) {
 	dataset := eventsOf("age: {type: integer, min: 1, max: 60}")
 	const byAge, tiny = " FROM (SELECT age, COUNT(*) n FROM t GROUP BY 1) s", "age / 1000003.0 / 1000033 / 1000037 / 1000039 + 1 > 1"
@@ -288,6 +307,28 @@ func TestNoAnswerOfSampler4IsReusedIfATotalMovedItsDate(t *testing.T) {
 			t.Errorf("%s may reuse it", sql)
 		}
 	}
+}
+
+// See journal/speed-of-a-study.md.
+func TestKnownATestOfAStudysDaysIsRefused(t *testing.T) {
+	const date = "{type: date, min: 2000-01-01, max: 2049-12-31}"
+	dataset := datasetOf(`periods: {span: {start: s, end: e}, rows_per_year: 1, columns: {s: ` + date + `, e: ` + date + `}},
+		events: {day: {column: day}, rows_per_day: 2, columns: {outcome: {type: boolean}}}`)
+	const users = `WITH first_fill AS (SELECT DISTINCT ON (patient_id) patient_id, day AS started FROM events ORDER BY patient_id, day),
+		observed AS (SELECT *,
+			(SELECT MAX(e) FROM periods o WHERE o.patient_id = f.patient_id AND s <= started - 365 AND e >= started) AS ended,
+			(SELECT MIN(day) FROM events c WHERE c.patient_id = f.patient_id AND outcome AND day > started) AS happened FROM first_fill f),
+		users AS (SELECT LEAST(GREATEST(LEAST(happened, ended) - started, 0), 3652) AS days FROM observed WHERE ended IS NOT NULL)
+		SELECT COUNT(*) FROM users`
+	must(Prepare(must(Parse(users)), dataset, year2026, hugeRho))
+	_, err := Prepare(must(Parse(users+" WHERE days >= 30")), dataset, year2026, hugeRho)
+	if err == nil {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	if refusal, refused := errors.AsType[*Error](err); !refused || refusal.Code != syntax.TooComplex {
+		t.Fatal(err)
+	}
+	t.Skip("KNOWN BUG:", err)
 }
 
 // Each of these needs a fact that is not stored, or that is private. See journal/what-the-planner-assumes.md.

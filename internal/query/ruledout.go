@@ -20,17 +20,26 @@ func (p *planner) findRuledOut(keys []*expr.Node) {
 	if !p.statement.countsGroups || len(keys) == 0 || p.accepted && !p.rules.Has(expr.Sampler060) {
 		return
 	}
+	unnamed := p.ruleOutGroups(keys)
+	if more := p.unnamedGroupsOfOneColumn(keys); more != nil && p.rules.Mends(expr.Sampler070) {
+		unnamed = slices.Compact(slices.Sorted(slices.Values(append(unnamed, more...))))
+	}
+	p.listIfOccupied(unnamed)
+}
+
+// ruleOutGroups leaves out the groups that no row can have. It returns the unnamed ones among the rest.
+func (p *planner) ruleOutGroups(keys []*expr.Node) (unnamed []int) {
 	before := p.pauser.total
 	ruledOut, isDecided := p.ruledOutAmong(keys, ruledout.DeclaredNulls, slices.Repeat([]bool{true}, p.Scan.Groups()))
 	if isDecided && !slices.Contains(ruledOut, true) || !p.rules.Mends(expr.Sampler060) {
-		return
+		return nil
 	}
 	if between := p.pauser.total; isDecided { // sampler 5 stopped here, but a group that needs an empty value can have rows too
 		fewer, isSure := p.ruledOutAmong(keys, ruledout.StoredNulls, ruledOut)
 		p.pauser.total -= min(between-before, p.pauser.total-between) // only the longer search counts against the limit on planning
 		if (!isSure || !slices.Equal(fewer, ruledOut)) && p.rules.Mends(expr.Sampler070) {
 			if isSure {
-				p.listIfOccupied(p.unnamedGroups(keys, ruledOut, fewer))
+				unnamed = p.unnamedGroups(keys, ruledOut, fewer)
 			}
 			ruledOut, isDecided = fewer, isSure
 		}
@@ -42,6 +51,31 @@ func (p *planner) findRuledOut(keys []*expr.Node) {
 	if p.result.RuledOut = ruledOut; !slices.Contains(ruledOut, false) {
 		refuseNoRows(nil)
 	}
+	return unnamed
+}
+
+// unnamedGroupsOfOneColumn tries what searchGroups skips. The planner lists such keys by their column's codes, and NULL is always among those.
+// A single key names each of its groups. If the search runs out of steps, all groups stay.
+func (p *planner) unnamedGroupsOfOneColumn(keys []*expr.Node) (groups []int) {
+	if _, isDerived := p.source.(*derivedRows); isDerived || len(p.binding.groupBy) < 2 {
+		return nil
+	}
+	before, spend := p.pauser.total, p.limitedSteps()
+	syntax.RefuseOnlyIf(func() bool { return false }, func() {
+		all, needsNull := slices.Repeat([]bool{true}, p.Scan.Groups()), make([]bool, p.Scan.Groups())
+		for _, problem := range ruledout.Problems(p.statement.Aggregates[0], p.Days, ruledout.DeclaredNulls, spend) {
+			if problem.ReadsOneColumn() && len(problem.Keys) > 1 && !problem.IsInDoubt {
+				p.markRuledOut(keys, problem, all, needsNull, spend)
+			}
+		}
+		if slices.Contains(needsNull, true) {
+			ruledOut := make([]bool, len(all))
+			copy(ruledOut, p.result.RuledOut)
+			groups = p.unnamedGroups(keys, needsNull, ruledOut)
+		}
+	})
+	p.pauser.total = before // so that no query which sampler 5 planned passes the limit on planning
+	return groups
 }
 
 const occupiedNote = "A group that only empty values reach, and that has no label of its own, counts only if its rows stand clear of the noise."
@@ -97,13 +131,7 @@ func (p *planner) ruledOutAmong(keys []*expr.Node, nulls ruledout.Nulls, among [
 
 // searchGroups sets isDecided once it has tried all keys. Conditions that bear on none are then taken to allow some row, if it runs out of steps.
 func (p *planner) searchGroups(keys []*expr.Node, nulls ruledout.Nulls, among, ruledOut []bool, isDecided *bool) {
-	steps, days := 0, p.Days
-	spend := func(more int) {
-		if steps += more; steps > mostRuledOutSteps {
-			syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "too many groups")
-		}
-		p.pauser.count(more)
-	}
+	spend, days := p.limitedSteps(), p.Days
 	source, isDerived := p.source.(*derivedRows)
 	if isDerived {
 		days = source.derived.Days
@@ -114,13 +142,28 @@ func (p *planner) searchGroups(keys []*expr.Node, nulls ruledout.Nulls, among, r
 		} else if problem.IsInDoubt || isDerived && source.derived.RoundsKey && problem.Keys != nil {
 			return
 		}
-		lists, listOf := p.listsOfValues(keys, problem.Keys, among, spend)
-		allowed := problem.Allowed(lists)
-		for group, list := range listOf {
-			ruledOut[group] = ruledOut[group] || list >= 0 && !allowed[list]
-		}
+		p.markRuledOut(keys, problem, among, ruledOut, spend)
 	}
 	*isDecided = true
+}
+
+// limitedSteps returns a function that counts the steps of one search, and refuses the query when they are too many.
+func (p *planner) limitedSteps() func(int) {
+	steps := 0
+	return func(more int) {
+		if steps += more; steps > mostRuledOutSteps {
+			syntax.Refuse(syntax.TooComplex, syntax.Nowhere, "too many groups")
+		}
+		p.pauser.count(more)
+	}
+}
+
+func (p *planner) markRuledOut(keys []*expr.Node, problem *ruledout.Problem, among, ruledOut []bool, spend func(int)) {
+	lists, listOf := p.listsOfValues(keys, problem.Keys, among, spend)
+	allowed := problem.Allowed(lists)
+	for group, list := range listOf {
+		ruledOut[group] = ruledOut[group] || list >= 0 && !allowed[list]
+	}
 }
 
 // listsOfValues returns the different lists of values that the terms of GROUP BY at some positions have, and which of them each group has.

@@ -18,4 +18,4 @@
 **Fix.** The manual now defines it: a key names a row within its source, as a patient's ID does under `--ids own`. An answer that rests on a key says so, if a source had been named by the load that it pins.
 So the number is unchanged, and still differs from PostgreSQL's.
 
-**Test.** `test/known/mended/key-that-two-sources-share-has-no-note.py`.
+**Test.** `test/known/mended/key-that-two-sources-share-has-no-note.py` checks the note, and `test/known/cases/key-that-two-sources-share-counts-twice.py` shows the number.

@@ -16,4 +16,4 @@ Where the sum is less than three times the dearest slab, the jitter is shorter t
 **The test** is `TestTheJitterCoversOneLaneOfEveryTier` in `internal/store/slabstore`.
 
 **A second reading found point 1 false for [derived slabs](../derived-slabs.md),** where a patient's lane follows from earlier loads, so that neighbours drift apart. `seat` and `reseat` ran on 60,000 patients with and without one, in equal shapes, for three seeds.
-After a whole build, 10 or 11 patients differed in their tier. After 12 derivations 22 to 28 did, and after 60, 148 to 171, whose lanes had 4 to 5 times the slots. Their effects have both signs, but no bound is argued. **This is not mended.**
+After a whole build, 10 or 11 patients differed in their tier. After 12 derivations 22 to 28 did, and after 60, 148 to 171, whose lanes had 4 to 5 times the slots. Their effects have both signs, but no bound is argued. **This is not mended,** and `TestKnownOnePatientMovesManyLanesOfATierAfterManyLoads` in `internal/lanes/slab` shows it.

@@ -18,4 +18,4 @@ The first remedy refused such a query, unless one of the group's keys named it a
 A group with fewer rows than that is left out, as `HAVING` would leave it, and a note says so. Only a query with no plain count is still refused, since a sum of 0 can't show that a group is empty.
 None of the random test's 300 queries is refused for this any more. `TestAnOuterMeanCountsAnUnnamedGroupOfEmptyValuesOnlyIfItHasRows` tries it with and without noise.
 
-**What stays wrong.** Where the keys read one column, and no condition ties it to another, `searchGroups` skips the problem, and the listed codes include NULL. So with two `CASE`s of `age` the empty group still counts, and a mean of 2,500 reads 1,667.
+That remedy missed [keys that read one stored column](outer-mean-counts-an-empty-group-of-one-column.md).
