@@ -117,3 +117,6 @@ func (l *leader) distrustLog() {
 func (s *Shipper) Abstains() bool {
 	return s.history.Applied != nil && !s.isVerified() && (s.leader == nil || s.leader.outage)
 }
+
+// Stays reports whether this replica had better go on leading. While the vault fails, no other could learn what it has.
+func (s *Shipper) Stays() bool { return s.leader != nil && (s.leader.outage || s.leader.failures > 0) }

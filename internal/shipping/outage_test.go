@@ -185,3 +185,14 @@ func TestAnIdleGroupWritesNothingToAnOldCopyOfItsVault(t *testing.T) {
 		t.Errorf("with the true vault back, the status is %+v", m.status)
 	}
 }
+
+func TestALeaderStaysOnlyWhileTheVaultFails(t *testing.T) {
+	m := startShipping(t)
+	for _, failRate := range []float64{0, 1, 0} {
+		m.files.failRate = failRate
+		m.log()
+		if stays := m.settle().shipper.Stays(); stays != (failRate > 0) {
+			t.Errorf("with calls that fail at a rate of %v, it stays: %t", failRate, stays)
+		}
+	}
+}

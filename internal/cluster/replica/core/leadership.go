@@ -170,6 +170,9 @@ func (r *replica) tickLeadership() {
 		if l.isHot || l.ticks < l.upsetAt+calmTicks {
 			return // a hand-over would make many jobs wait
 		}
+		if machine, mayStay := r.machine.(Stayer); mayStay && machine.Stays() {
+			return
+		}
 		isSlow := func(s seat) bool { return r.node.Network.Slow(nodeOf(s.id)) } // as one is that has restarted, and still builds its slabs
 		seats = withVault(unstrained(slices.DeleteFunc(seats, isSlow)))
 	}

@@ -45,6 +45,12 @@ type Abstainer interface {
 	Abstains() bool
 }
 
+// A Stayer is a Machine that at times knows what no other leader would. Its replica
+// then keeps the group, even if another node is preferred.
+type Stayer interface {
+	Stays() bool
+}
+
 // MachineFactory builds a group's machine from its store. It is called at the
 // start and again after a snapshot, and the earlier machine is then dropped.
 type MachineFactory = func(group GroupID, store kv.Store) Machine

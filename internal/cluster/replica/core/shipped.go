@@ -56,6 +56,11 @@ func (s shipped) Abstains() bool {
 	return s.shipper.Abstains() || mayAbstain && machine.Abstains()
 }
 
+func (s shipped) Stays() bool {
+	machine, mayStay := s.machine.(Stayer)
+	return s.shipper.Stays() || mayStay && machine.Stays()
+}
+
 // AskForTurn gives a group's machine a Turn soon, if this node leads the group.
 func (n *Node) AskForTurn(group GroupID) {
 	g := n.group(group)
