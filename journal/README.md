@@ -265,7 +265,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 
 - [A review of the limits, warnings and options](limits-review.md)
 - [The baseline, and measuring against it and the peers](baseline.md)
-- [Two hundred machines](200-machines.md), [the target under a real cap](the-target-under-a-real-cap.md), and [where the time goes](where-the-time-goes.md)
+- [Two hundred machines](200-machines.md), [the target under a real cap](the-target-under-a-real-cap.md), [the target in 0.7.0](the-target-in-0.7.0.md), and [where the time goes](where-the-time-goes.md)
 - [Figures of earlier builds](earlier-figures.md) and [of release 0.4.0](figures-of-0.4.0.md)
 - [The simulator: how much is real, and whether it has teeth](simulation.md)
 - [Fault testing on real processes](fault-testing.md)

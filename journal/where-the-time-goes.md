@@ -139,3 +139,43 @@ On the better cluster a job takes 7 times its limit, and the peak is an eleventh
 | It then waits for the last of 40 scans. | Half end after 55 ms, and the last after 131, mostly since it met another scan. | A second copy of a late scan, which [its price does not cover](repeated-scans.md) |
 | A scan is 21 ms on its way. | It passes a relay and an offer, on cores that are scanning. | Two cores for each node |
 | Groups can't share work. | Machines are 21% to 23% idle at the peak. | Several smaller buckets on each node, with different partners |
+
+## Release 0.7.0
+
+A third cluster ran 1f7192b3 and 90b61994 in turn, with 40 shards. [Its page](the-target-in-0.7.0.md) has the builds between them. Each column covers 7 to 20 s of one run. The limit is still 39 ms, and 1,000 jobs a second.
+
+| Median; p99, in ms | 0.6.0, 50 jobs/s | 0.7.0 | 0.6.0, 103 of 120 offered | 0.7.0, peak of 131 |
+|---|---|---|---|---|
+| **The whole job** | 244; 964 | 207; 424 | 757; 6,835 | 531; 3,483 |
+| Planning, and being held back | 6; 190 | 5; 29 | 73; 4,937 | 11; 1,785 |
+| **The ledger** | 88; 367 | 110; 274 | 134; 266 | 160; 403 |
+| Half of the shards have voted | 31; 59 | 31; 61 | 46; 95 | 52; 93 |
+| 90% have | 44; 140 | 64; 191 | 65; 131 | 82; 175 |
+| The last has | 58; 334 | 86; 249 | 83; 196 | 100; 247 |
+| A write to the vault | 10; 46 | 13; 74 | 10; 31 | 14; 61 |
+| **Scans and noise** | 116; 683 | 73; 261 | 408; 5,589 | 299; 2,151 |
+| Half of the machines have ended | 49; 290 | 26; 104 | 76; 348 | 52; 430 |
+| 90% have | 77; 539 | 47; 152 | 151; 801 | 111; 745 |
+| The last has | 110; 682 | 75; 251 | 384; 5,559 | 271; 2,052 |
+| **A scan among the first 90%,** median: on its way | 18 | 7 | 32 | 10 |
+| Compiling, or waiting for the core | 4 | 3 | 18 | 23 |
+| Working, with its delay (mean) | 28 | 20 | 28 | 22 |
+| **Why the last was last,** mean: it began later | 7 | 28 | 7 | 18 |
+| It waited for its core, also to compile | 62 | 18 | 606 | 338 |
+| Its machine is slower | 7 | 5 | 10 | 3 |
+| Its delay or its reads were longer | 18 | 12 | 8 | 6 |
+| **A machine's time,** mean %: the node computing | 30 | 25 | 54 | 59 |
+| The node in system calls | 5 | 5 | 6 | 7 |
+| The tunnel, and other processes | 11 | 11 | 15 | 14 |
+| Taken by the host | 3 | 5 | 6 | 7 |
+| Waiting for the disk | 0.6 | 0.8 | 0.4 | 0.4 |
+| Idle | 51 | 54 | 19 | 13 |
+
+A job now takes 5 times its limit with 40 shards, and 3 times with one. The peaks are an eighth and a sixth of theirs.
+
+| In the way now | The measurement | What would help |
+|---|---|---|
+| The ledger is half of a job's time, and **did not get faster.** | It waits for the slowest of 39 writes, and then one more. The vault's writes were slower in the later runs, for a reason that I did not find. | One shard, which takes the median from 207 to 111 ms |
+| The slowest group sets the peak. | It is never idle, and the mean machine is 13% idle. | Moving leaders by measured load |
+| A scan works for 20 ms, against 5. | At 8ce9aea7, jobs' circuits were 37% of a node, making marks 24% and delays 16%. [Marks wait for memory](shorter-scans.md). | Nothing that was tried |
+| Messages take a fifth of each core. | There are still 2,500 commits and 1,800 writes a second at the peak. | Longer gaps between rounds gained nothing. |
