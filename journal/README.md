@@ -145,6 +145,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Tests of values that have no exact fraction](precise-tests.md)
 - [Which groups an outer query counts](ruled-out-groups.md)
 - [What the planner assumes of stored rows](what-the-planner-assumes.md)
+- [Groups of empty values](groups-of-empty-values.md)
 - [Can the planner stop forking for each sampler?](samplers.md)
 - [Splitting the planner, its answers and the catalog](split-of-query.md)
 - [How circuits run](circuits.md)
