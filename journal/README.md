@@ -180,6 +180,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Thinning the catalog's log](thinning-the-catalog.md)
 - [A public bound on what loading loses](bound-on-losses.md)
 - [A load that one patient stops](stops-that-leak.md)
+- [Holding one patient's rows, and not the whole load](holding-one-patient.md)
 - [Keeping other rows out of what a token is told](what-a-token-is-told.md)
 - [Leads about loads](leads-loads.md)
 - [The catalog alone decides a load, once](deciding-a-load.md)
