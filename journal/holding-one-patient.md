@@ -44,7 +44,7 @@ B and C need one stop or one bit to stay. A is the choice itself: **either an an
 A load may create a future day only if the file has a row on it, which guards against a mistyped `--to`. That makes the day's existence a fact about its patients.
 [A guard that reads no row](stops-that-leak.md#a-day-after-today-from-public-facts-alone) treats a slip and a sound file alike, unless something public tells them apart. The schema can.
 
-**The rule.** A table's `files` may state `days_ahead: N`. A load may then create days up to *N* after today, with rows or without, and no later one. The node decides that when the load begins, and again at its commit.
+**The rule.** A table's `files` may state `days_ahead: N`. A load may then create days up to *N* after today, with rows or without, and no later one. The node decides that as the days are uploaded, and no load commits without each of its days.
 
 **The argument.** The verdict follows from the command's range, the schema, the clock and the list of loaded days. A token's goes by [the twin of that list](what-a-token-is-told.md#the-argument). None of these is a row, so neighbours get the same verdict.
 A slip within *N* days creates empty days, as one before today always has. A draft writes `days_ahead: 0`, under which every slip into the future stops, as before.

@@ -61,6 +61,7 @@ func draftTable(ctx context.Context, path string, options DraftOptions) (*draft,
 	d.dateFormat, d.idForm = options.DateFormat, proposeIDForm(path, d.unit, named)
 	reading := table.Options{Encoding: named, Multiline: options.Multiline, Key: d.unit, Wanted: append([]string{d.unit, d.date}, d.numbers...)}
 	d.keyColumns = d.findKeyColumns()
+	d.habits.begin(path)
 	for _, c := range append(d.joinableIDs(), d.keyColumns...) {
 		reading.Wanted = append(reading.Wanted, c.heading)
 	}
@@ -84,7 +85,7 @@ func draftTable(ctx context.Context, path string, options DraftOptions) (*draft,
 	if err != nil && options.Unfitted != nil {
 		options.Unfitted(fmt.Errorf("%s: %w", path, err))
 	}
-	d.rowsPerDay, d.habits.endsWithNewline = d.rows.fitRowsPerDay(), table.EndsWithNewline(path)
+	d.rowsPerDay = d.rows.fitRowsPerDay()
 	return d, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"ration/internal/day"
 	"ration/internal/ingest/table"
@@ -20,20 +21,39 @@ import (
 // fileHabits are what a draft has seen of a table's files.
 type fileHabits struct {
 	endsWithNewline bool
+	today           day.Day
 
 	hasRealTimes atomic.Bool
 	mutex        sync.Mutex
 	// patientsAt has a few of the patients who have a time with an offset: for each whole hour in UTC, and last for all other times.
 	patientsAt [25][]uint64
+	// patientsAhead has a few of those who have a row after today.
+	patientsAhead []uint64
 }
 
-// parseDay is Parser.Parse, and notes the time of day. It may be called concurrently.
+// begin comes before any of a file's days is parsed.
+func (h *fileHabits) begin(path string) {
+	h.endsWithNewline, h.today = table.EndsWithNewline(path), day.Of(time.Now().UTC())
+}
+
+// parseDay is Parser.Parse, and notes the time of day, and a day in the future. It may be called concurrently.
 func (h *fileHabits) parseDay(parser *dates.Parser, patient uint64, text []byte) (day.Day, error) {
 	reading, err := parser.Read(text)
 	if err == nil && reading.Zoned && !reading.Midnight && !h.hasRealTimes.Load() {
 		h.noteTime(patient, secondOfDay(reading))
 	}
+	if err == nil && reading.Day > h.today {
+		h.noteAhead(patient)
+	}
 	return reading.Day, err
+}
+
+func (h *fileHabits) noteAhead(patient uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.patientsAhead) < fewPatients && !slices.Contains(h.patientsAhead, patient) {
+		h.patientsAhead = append(h.patientsAhead, patient)
+	}
 }
 
 // noteTime counts a time only once several patients have it, since a schema is public.
@@ -61,6 +81,9 @@ func (h *fileHabits) lines(hasDays bool) []string {
 	}
 	if hasDays && !h.hasRealTimes.Load() {
 		settings = append(settings, "midnight: "+schema.MidnightAsks)
+	}
+	if hasDays && len(h.patientsAhead) < fewPatients {
+		settings = append(settings, "days_ahead: 0")
 	}
 	if settings == nil {
 		return nil

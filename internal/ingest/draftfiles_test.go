@@ -97,3 +97,12 @@ func TestADraftSaysWhetherPatientsShareAJoinedID(t *testing.T) {
 		}
 	}
 }
+
+func TestADraftAllowsNoDayAheadUnlessSeveralPatientsHaveOne(t *testing.T) {
+	for sample, isStated := range map[string]bool{"%d,2020-12-01": true, "1,2090-12-01T09:41:00.%dZ": true, "%d,2090-12-01": false} {
+		s, _ := draftedSchema(t, write(t, "patient_id,visit_date\n"+repeated("%d,2020-11-01")+repeated(sample)))
+		if ahead := s.Files.DaysAhead; (ahead != nil && *ahead == 0) != isStated {
+			t.Errorf("%s gave %v", sample, ahead)
+		}
+	}
+}

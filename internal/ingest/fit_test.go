@@ -35,7 +35,7 @@ func TestADraftKeepsOrdinaryData(t *testing.T) {
 				add(15, -345)
 			}
 		},
-		"rows_per_day: 1, days_per_year: 24, patient_share: 0.5}\nday: {column: date, zone: UTC}\nfiles: {end_with_newline: true, midnight: ask}\ncolumns:\n  cost: {type: decimal, min: 0, max: 50000,": func(patient int, add func(day, cost int)) {
+		"rows_per_day: 1, days_per_year: 24, patient_share: 0.5}\nday: {column: date, zone: UTC}\nfiles: {end_with_newline: true, midnight: ask, days_ahead: 0}\ncolumns:\n  cost: {type: decimal, min: 0, max: 50000,": func(patient int, add func(day, cost int)) {
 			add(0, 999_999)                                  // a code for no value
 			for row := 0; patient == 1 && row < 900; row++ { // one patient moves nothing
 				add(row/9, 7_654_321)

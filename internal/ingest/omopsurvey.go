@@ -72,7 +72,7 @@ func (s *survey) read(ctx context.Context, path string, options DraftOptions) er
 	if reading.Wanted, err = s.findColumns(path, reading, options.Note); err != nil {
 		return err
 	}
-	s.habits.endsWithNewline = table.EndsWithNewline(path)
+	s.habits.begin(path)
 	if s.Name == "person" {
 		s.idForm = proposeIDForm(path, omop.Person, named)
 	}

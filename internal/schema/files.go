@@ -16,6 +16,16 @@ type Files struct {
 	EndWithNewline bool `json:"end_with_newline,omitempty"`
 	// Midnight says what a timestamp at some zone's midnight means: one of the constants, or the zone whose midnights are dates.
 	Midnight string `json:"midnight,omitempty"`
+	// DaysAhead is how far after today a load may create days, with rows or without. If it is nil, each such day needs a row.
+	DaysAhead *int `json:"days_ahead,omitempty"`
+}
+
+const mostDaysAhead = 366
+
+// areReadAs reports whether two settings make the same rows of any file.
+func (f Files) areReadAs(other Files) bool {
+	f.DaysAhead, other.DaysAhead = nil, nil
+	return f == other
 }
 
 // These are values of Files.Midnight.
@@ -27,11 +37,18 @@ const (
 )
 
 func (p *parser) files(node *yaml.Node) Files {
-	fields := p.fields(node, "files", "", "end_with_newline midnight")
-	return Files{EndWithNewline: p.boolean(fields["end_with_newline"], "end_with_newline"), Midnight: p.text(fields["midnight"])}
+	fields := p.fields(node, "files", "", "end_with_newline midnight days_ahead")
+	files := Files{EndWithNewline: p.boolean(fields["end_with_newline"], "end_with_newline"), Midnight: p.text(fields["midnight"])}
+	if ahead := fields["days_ahead"]; ahead != nil {
+		files.DaysAhead = new(p.integer(ahead))
+	}
+	return files
 }
 
 func (f Files) validate() error {
+	if ahead := f.DaysAhead; ahead != nil && (*ahead < 0 || *ahead > mostDaysAhead) {
+		return fmt.Errorf("days_ahead is from 0 to %d, not %d", mostDaysAhead, *ahead)
+	}
 	if slices.Contains([]string{"", MidnightIsDate, MidnightIsInstant, MidnightAsks}, f.Midnight) {
 		return nil
 	}

@@ -91,7 +91,7 @@ func (r DayReading) is(other DayReading) bool {
 // IsReadAs reports whether a later revision of the table makes the same rows of any file that this one takes.
 // withBadValues includes the files whose undeclared codes become NULL.
 func (s *Schema) IsReadAs(later *Schema, withBadValues bool) bool {
-	return s.Day == later.Day && s.Unit.Source == later.Unit.Source && s.PatientKey == later.PatientKey && s.Files == later.Files &&
+	return s.Day == later.Day && s.Unit.Source == later.Unit.Source && s.PatientKey == later.PatientKey && s.Files.areReadAs(later.Files) &&
 		slices.EqualFunc(s.Columns, later.Columns, func(a, b Column) bool {
 			return a.IsReadAs(&b) && (a.Other == nil && !withBadValues || len(a.Values) == len(b.Values))
 		})

@@ -224,7 +224,7 @@ func (d *Dataset) ChangesSince(earlier *Dataset) []string {
 		case table.Moves == NeverMovedRows && before.Moves != NeverMovedRows:
 			changes = append(changes, fmt.Sprintf("Noted that all updates so far leave the stored rows of %s their days, patients and keys.", table.Name))
 		}
-		if table.Files != before.Files {
+		if !reflect.DeepEqual(table.Files, before.Files) {
 			changes = append(changes, fmt.Sprintf("Changed the setting files of %s, for later loads.", table.Name))
 		}
 		for i := range table.Columns {

@@ -118,13 +118,12 @@ func (t ticket) cutIntoParcels(dataset *catalog.Dataset, first day.Day, body []b
 		if err != nil {
 			return nil, nil, apitypes.Errorf(http.StatusBadRequest, "bad_rows", "the rows of %s are refused (%v); load with the ration command of this cluster's version", rows.Day, err)
 		}
-		if len(rows.Patients) == 0 {
-			if err := t.checkEmptyDay(dataset, rows.Day); err != nil {
-				return nil, nil, err
-			}
-			continue
+		if err := t.checkFutureDay(dataset, rows); err != nil {
+			return nil, nil, err
 		}
-		cutter.add(rows, merged)
+		if len(rows.Patients) > 0 {
+			cutter.add(rows, merged)
+		}
 	}
 	return cutter.finish(days)
 }
@@ -165,12 +164,21 @@ func (c *cutter) finish(days day.Range) (parcels []catalog.Parcel, files [][]byt
 	return parcels, files, nil
 }
 
-// checkEmptyDay refuses to create a day in the future without rows. A day can't be
-// taken back, and analysts could spend its budget before its visits exist.
-func (t ticket) checkEmptyDay(dataset *catalog.Dataset, of day.Day) error {
-	today := t.table(dataset).Day.Today()
-	if _, missing := dataset.Version(day.Range{First: of, Last: of}); missing != nil && of > today {
+// checkFutureDay guards against a mistyped --to. A day can't be taken back, and analysts could spend its budget before its visits exist.
+// Under days_ahead it goes by no row, since analysts see which days exist: see journal/holding-one-patient.md.
+func (t ticket) checkFutureDay(dataset *catalog.Dataset, rows bucket.DayRows) error {
+	table := t.table(dataset)
+	of, today, ahead := rows.Day, table.Day.Today(), table.Files.DaysAhead
+	if of <= today {
+		return nil
+	}
+	switch _, missing := dataset.Version(day.Range{First: of, Last: of}); {
+	case missing == nil:
+	case ahead == nil && len(rows.Patients) == 0:
 		return stop(apitypes.CodeFutureDay, "%s is after today (%s) and the file has no rows on it; check --to, since a loaded day can't be taken back", of, today)
+	case ahead != nil && of > today+day.Day(*ahead):
+		return stop(apitypes.CodeFutureDay, "%s is after today (%s) by more than the days_ahead of %s, which is %d; check --to, since a loaded day can't be taken back. "+
+			`If its files do reach that far, raise the setting with "ration dataset update"`, of, today, table.Name, *ahead)
 	}
 	return nil
 }

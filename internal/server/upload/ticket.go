@@ -190,7 +190,7 @@ func checkDays(days day.Range) error {
 // may begin only so many days after both today and the newest day. A first one has no days to harm yet.
 const mostDaysAhead, mostDaysAheadAtFirst = 31, 300
 
-// checkAhead refuses a load that skips far into the future, or goes back to a retired day. Within a load, each day after today needs rows.
+// checkAhead refuses a load that skips far into the future, or goes back to a retired day. checkFutureDay judges the rest of its days.
 func (t ticket) checkAhead(dataset *catalog.Dataset) error {
 	days, today := t.Days, t.table(dataset).Day.Today()
 	latest := today + mostDaysAheadAtFirst

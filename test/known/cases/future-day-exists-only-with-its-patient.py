@@ -7,7 +7,7 @@ Trigger: a load whose --to is after today in the schema's zone, where one patien
 that patient the same command creates no day, and keeps nobody's rows of the earlier days. The control loads
 past days.
 
-Cause: checkEmptyDay in internal/server/upload/part.go.
+Cause: checkFutureDay in internal/server/upload/part.go, if the schema has no days_ahead.
 """
 
 from datetime import UTC, datetime, timedelta
