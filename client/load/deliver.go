@@ -187,9 +187,7 @@ func (l *loader) try(ctx context.Context, ticket apitypes.LoadTicket, request ap
 }
 
 func (l *loader) finish(ctx context.Context, ticket apitypes.LoadTicket, request apitypes.CommitRequest) (*Report, error) {
-	if ticket.TakesLaterTables {
-		request.LaterTables, request.Follows = l.laterTables, l.follows
-	}
+	request.LaterTables, request.Follows = l.laterTables, l.follows
 	l.committedAs = ticket.ID
 	committed, err := l.commit(ctx, ticket.ID, request)
 	if isRefusal(err) {

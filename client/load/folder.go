@@ -59,8 +59,8 @@ func IsFolderOfTables(ctx context.Context, cluster *client.Client, dataset, path
 		return false, nil
 	}
 	stored, err := cluster.DatasetToLoad(ctx, dataset)
-	if refusal, ok := errors.AsType[*client.Error](err); ok && (refusal.Status == http.StatusNotFound || refusal.Status == http.StatusMethodNotAllowed) {
-		return false, nil // a node of release 0.5.0 still takes one table's parts, and File names any other cause
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusNotFound {
+		return false, nil // File names the cause
 	}
 	return err == nil && len(stored.Schema.Tables) > 1, err
 }
@@ -348,9 +348,7 @@ func (f *folderLoad) commit(ctx context.Context) error {
 		if f.options.DryRun || ctx.Err() != nil {
 			break
 		}
-		if t.laterTables = f.tablesAfter(i); t.laterTables != nil && !f.tables[0].ticket.TakesLaterTables {
-			return t.note(errAmidUpgrade)
-		}
+		t.laterTables = f.tablesAfter(i)
 		if i > 0 && !t.ticket.SeesCounts {
 			t.follows = f.tables[i-1].committedAs
 		}
@@ -371,8 +369,6 @@ func (f *folderLoad) commit(ctx context.Context) error {
 	}
 	return nil
 }
-
-var errAmidUpgrade = errors.New("until every node is upgraded, a job could join this table's new rows to the others' old ones; wait for that, or load each table with --table")
 
 // tablesAfter returns what a table's commit says of the later ones. A token can't have those tried itself, so its first commit brings them along.
 func (f *folderLoad) tablesAfter(position int) (tables []apitypes.LaterTable) {

@@ -152,11 +152,6 @@ func printStatus(w io.Writer, status client.Status) {
 
 // printRemedies gives a remedy once, after the last of the problems in a row that share it.
 func printRemedies(w io.Writer, status client.Status) {
-	if len(status.Details) == 0 { // from a node of release 0.5.0
-		for _, problem := range status.Problems {
-			fmt.Fprintln(w, "  -", printable(problem))
-		}
-	}
 	for i, problem := range status.Details {
 		fmt.Fprintf(w, "  - %s [%s]\n", printable(problem.Text), printable(problem.Code))
 		if i+1 == len(status.Details) || status.Details[i+1].Remedy != problem.Remedy {
@@ -167,14 +162,12 @@ func printRemedies(w io.Writer, status client.Status) {
 
 // printMargin says which further failures the cluster would survive and heal.
 func printMargin(w io.Writer, status client.Status) {
-	if status.Survives == status.WhenHealthy || status.Details == nil { // release 0.5.0 describes only the layout
+	if status.Survives == status.WhenHealthy {
 		printLayout(w, status.Replicas, status.Survives)
 	} else {
 		fmt.Fprintf(w, "\nNow the cluster can spare: %s. Once it is healthy again: %s.\n", describeSurvives(status.Survives), describeSurvives(status.WhenHealthy))
 	}
-	if status.Details != nil {
-		printHealing(w, status.Heals)
-	}
+	printHealing(w, status.Heals)
 	printWarnings(w, status.Warnings)
 }
 

@@ -32,7 +32,6 @@ const (
 	CodeFewerRows     = "fewer_rows"
 	CodeUnsureRepeats = "unsure_repeats"
 	CodeStewardOnly   = "steward_only"
-	CodeTooManyStops  = "too_many_stops" // only from a node of release 0.5.0
 	CodeNoRoom        = "no_room"
 	CodeSchemaChanged = "schema_changed"
 	CodeUndeclaredIDs = "undeclared_ids"
@@ -45,7 +44,7 @@ var LoadRefusals = map[string]int{
 	CodeLoadConflict: http.StatusConflict, CodeLoadIncomplete: http.StatusConflict, CodeDayLost: http.StatusConflict,
 	CodeFutureDay: http.StatusBadRequest, CodeBadIDForm: http.StatusBadRequest,
 	CodeBadLosses: http.StatusBadRequest, CodeTooMuchLoss: http.StatusConflict, CodeFewerRows: http.StatusConflict,
-	CodeUnsureRepeats: http.StatusConflict, CodeStewardOnly: http.StatusForbidden, CodeTooManyStops: http.StatusForbidden,
+	CodeUnsureRepeats: http.StatusConflict, CodeStewardOnly: http.StatusForbidden,
 	CodeNoRoom: http.StatusConflict, CodeSchemaChanged: http.StatusConflict, CodeUndeclaredIDs: http.StatusConflict,
 	CodeOldLoader: http.StatusBadRequest,
 }
@@ -88,12 +87,11 @@ type LoadTicket struct {
 	Source       string `json:"source,omitempty"`
 	Revision     uint64 `json:"revision"`
 	SeesCounts   bool   `json:"sees_counts" doc:"False for a source's own token, which is not told what becomes of single rows."`
-	IsUpgraded   bool   `json:"is_upgraded,omitempty" doc:"For the ration command of release 0.5.0, which sends lacked_columns only if this is true. It is false if that command would ignore a rule of the table."`
 	NeedsRelease int    `json:"needs_release,omitempty" doc:"The oldest release, such as 7 for 0.7.0, whose loader follows every rule of the table. If it is present, the commit must have release."`
 
 	NeedsOwnIDs bool `json:"needs_own_ids,omitempty" doc:"No sender uses the shared IDs, so a load with no source may have only the rows of with_ids_of."`
 
-	TakesLaterTables bool `json:"takes_later_tables,omitempty" doc:"A commit may have later_tables. It is false during an upgrade from 0.5.0."`
+	TakesLaterTables bool `json:"takes_later_tables,omitempty" doc:"A commit may have later_tables. It is always true."`
 	TakesNamedDays   bool `json:"takes_named_days,omitempty" doc:"A commit may have named_days. It is true for spans with a start and an end, once every node has release 0.7.0."`
 
 	Vocabulary *schema.Vocabulary `json:"vocabulary,omitempty" doc:"A load reports the concepts' IDs that this lacks."`

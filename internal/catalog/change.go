@@ -84,7 +84,7 @@ func (c *Catalog) unlessRepeated(ctx context.Context, refusal error, entry *cata
 		return refusal
 	}
 	c.publish(ctx, entry, view.Version) // the first try may have ended before it could
-	if _, guarded := ctx.Value(orderKey{}).(Order); !guarded || !view.Allows(Release060) {
+	if _, guarded := ctx.Value(orderKey{}).(Order); !guarded {
 		return nil // a plain request may be the first try itself
 	}
 	_, err := c.obey(ctx, entry.Actor, view, view.restatementOf(entry))
@@ -99,21 +99,20 @@ func (c *Catalog) RevokeTokens(ctx context.Context, actor, user string) error {
 
 // CreateDataset creates a dataset. The caller has validated both arguments.
 func (c *Catalog) CreateDataset(ctx context.Context, actor string, s *schema.Dataset, settings *budget.Settings) (*Dataset, error) {
-	return c.createDataset(ctx, actor, s, settings, true)
+	return c.createDataset(ctx, actor, s, settings, &catalogpb.CreateDataset{OnSegments: true, HasShapes: true})
 }
 
 // CreateOnBlocks creates a dataset as release 0.3.0 did, for tests of what such a dataset needs.
 func (c *Catalog) CreateOnBlocks(ctx context.Context, actor string, s *schema.Dataset, settings *budget.Settings) (*Dataset, error) {
-	return c.createDataset(ctx, actor, s, settings, false)
+	return c.createDataset(ctx, actor, s, settings, new(catalogpb.CreateDataset))
 }
 
-func (c *Catalog) createDataset(ctx context.Context, actor string, s *schema.Dataset, settings *budget.Settings, onSegments bool) (*Dataset, error) {
+func (c *Catalog) createDataset(ctx context.Context, actor string, s *schema.Dataset, settings *budget.Settings, change *catalogpb.CreateDataset) (*Dataset, error) {
 	encoded, err := json.Marshal(s.Pack())
 	if err != nil {
 		return nil, fmt.Errorf("encoding the schema: %w", err)
 	}
-	change := &catalogpb.CreateDataset{SchemaJson: encoded, HashKey: make([]byte, 32), Settings: encode(settings), OnSegments: onSegments}
-	change.HasShapes = onSegments && c.View().Allows(Release060)
+	change.SchemaJson, change.HashKey, change.Settings = encoded, make([]byte, 32), encode(settings)
 	rand.Read(change.HashKey)
 	if err := c.order(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_CreateDataset{CreateDataset: change}}); err != nil {
 		return nil, err

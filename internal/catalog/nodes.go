@@ -191,9 +191,6 @@ func (c *Catalog) Remove(ctx context.Context, actor string, id transport.NodeID,
 func (c *Catalog) rearrange(ctx context.Context, actor string, edit func(*View) ([]Node, Removal, error)) (*View, error) {
 	err := c.retryConflicts(ctx, func(view *View) error {
 		nodes, removal, err := edit(view)
-		if err == nil && !view.Allows(Release060) && slices.ContainsFunc(nodes, func(n Node) bool { return n.Spare }) {
-			err = errUpgrading
-		}
 		if err != nil {
 			return cmp.Or(c.checkNodesAreCurrent(ctx, view), err)
 		}

@@ -143,7 +143,7 @@ func (s subjects) check(proposal *catalogpb.Entry, view *View) error {
 		}
 	}
 	subject := subjectOf(proposal)
-	if subject == "" || proposal.Seen == nil || proposal.GetAttachVault() != nil && !view.Allows(Release060) { // which replicas of 0.5.0 let pass
+	if subject == "" || proposal.Seen == nil || proposal.GetAttachVault() != nil && !view.Allows(Release060) { // as release 0.5.0 applied it
 		return nil
 	}
 	seen := *proposal.Seen
@@ -175,12 +175,8 @@ func (c *Catalog) obey(ctx context.Context, actor string, view *View, entry *cat
 }
 
 // restatementOf returns what to log for a change that would leave a view as it is. Logging nothing would let an
-// earlier order, which is still on its way, undo what this one's client was told. While some node does not know
-// restatements, the change itself is logged.
+// earlier order, which is still on its way, undo what this one's client was told.
 func (v *View) restatementOf(entry *catalogpb.Entry) *catalogpb.Entry {
-	if !v.Allows(Release060) {
-		return entry
-	}
 	change := &catalogpb.Restate{
 		Subject: subjectOf(entry), Dataset: datasetNamedBy(entry), User: entry.GetAddToken().GetUser(), BaseVersion: v.Version,
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 func TestNoKindOfChangeIsProposedBeforeEveryNodeKnowsIt(t *testing.T) {
-	fieldsOf050 := []protoreflect.FieldNumber{5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 20, 21, 22, 55, 60, 61, 62, 63, 73, 74, 75, 78, 79, 92, 93, 94, 95, 100}
+	fieldsOf060 := []protoreflect.FieldNumber{5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 20, 21, 22, 55, 60, 61, 62, 63, 64, 73, 74, 75, 78, 79, 92, 93, 94, 95, 100, 140, 141, 142, 160, 161, 230, 240}
 	founding, _, err := Found(activeNodes(1, 1), 1, 1)
 	if err != nil {
 		t.Fatal(err)
@@ -33,8 +33,8 @@ func TestNoKindOfChangeIsProposedBeforeEveryNodeKnowsIt(t *testing.T) {
 	for i := range kinds.Len() {
 		kind, entry := kinds.Get(i), new(catalogpb.Entry)
 		entry.ProtoReflect().Mutable(kind)
-		if _, err := c.commit(ended, "admin", entry); hasCode(err, CodeUpgrading) == slices.Contains(fieldsOf050, kind.Number()) {
-			t.Errorf("%s among nodes of 0.5.0: %v", kind.Name(), err)
+		if _, err := c.commit(ended, "admin", entry); hasCode(err, CodeUpgrading) == slices.Contains(fieldsOf060, kind.Number()) {
+			t.Errorf("%s among nodes of 0.6.0: %v", kind.Name(), err)
 		}
 	}
 }

@@ -28,9 +28,9 @@ const (
 	Release070 Release = 7
 	// ThisRelease is the running program's.
 	ThisRelease = Release070
-	// OldestPeer is the oldest release whose nodes can connect to this one's. So no code asks whether a view
+	// OldestPeer is the oldest release whose nodes can run beside this one's. So no code asks whether a view
 	// allows it, except to apply a stored entry as its own release did.
-	OldestPeer = Release050
+	OldestPeer = Release060
 )
 
 // Allows reports whether every node has the release or a later one. Once true it stays
@@ -43,9 +43,6 @@ func releaseOf(entry *catalogpb.Entry) Release {
 	if views := entry.GetChangeViews(); len(views.GetSteps()) > 0 || views.GetRequestId() != "" {
 		return Release070
 	}
-	if len(entry.GetAttachVault().GetOtherUrls()) > 0 {
-		return Release060
-	}
 	switch entry.Change.(type) {
 	case *catalogpb.Entry_Found, *catalogpb.Entry_AddUser, *catalogpb.Entry_AddToken, *catalogpb.Entry_RevokeTokens,
 		*catalogpb.Entry_CreateDataset, *catalogpb.Entry_Configure, *catalogpb.Entry_CommitLoad, *catalogpb.Entry_UnlockEarly,
@@ -54,11 +51,10 @@ func releaseOf(entry *catalogpb.Entry) Release {
 		*catalogpb.Entry_Restore, *catalogpb.Entry_SetAccess, *catalogpb.Entry_SetUser, *catalogpb.Entry_SetProvider,
 		*catalogpb.Entry_SetProviderKeys, *catalogpb.Entry_AttachVault, *catalogpb.Entry_SetAllowance, *catalogpb.Entry_Backfill,
 		*catalogpb.Entry_UpdateDataset, *catalogpb.Entry_Checkpoint, *catalogpb.Entry_ExpectSources, *catalogpb.Entry_Migrate,
-		*catalogpb.Entry_StopLoad, *catalogpb.Entry_DeleteDataset, *catalogpb.Entry_SetVaultKeys:
-		return OldestPeer
-	case *catalogpb.Entry_SetVaultStores, *catalogpb.Entry_DeclareIds, *catalogpb.Entry_HoldLoad, *catalogpb.Entry_DismissLoad,
+		*catalogpb.Entry_StopLoad, *catalogpb.Entry_DeleteDataset, *catalogpb.Entry_SetVaultKeys,
+		*catalogpb.Entry_SetVaultStores, *catalogpb.Entry_DeclareIds, *catalogpb.Entry_HoldLoad, *catalogpb.Entry_DismissLoad,
 		*catalogpb.Entry_Restate, *catalogpb.Entry_DeclineVault, *catalogpb.Entry_ChangeViews, *catalogpb.Entry_ChangeProject:
-		return Release060
+		return OldestPeer
 	}
 	return ThisRelease
 }
@@ -82,8 +78,8 @@ func (c *Catalog) RaiseRelease(ctx context.Context, actor string, view *View, re
 	return err
 }
 
-// ExcludeOldReleases records OldestPeer in a catalog that an earlier release left. It asks no node, since
-// older ones cannot connect. One that still runs beside a node of OldestPeer stops when it learns of the record.
+// ExcludeOldReleases records OldestPeer in a catalog that an earlier release left. It asks no node.
+// An older one that still runs stops when it learns of the record.
 func (c *Catalog) ExcludeOldReleases(ctx context.Context) error {
 	view := c.View()
 	if view.Allows(OldestPeer) {

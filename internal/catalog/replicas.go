@@ -19,9 +19,6 @@ const fewestLowered = 3
 func (c *Catalog) SetReplicas(ctx context.Context, actor string, wanted apitypes.Replicas, ready func(*View) []transport.NodeID) error {
 	return c.retryConflicts(ctx, func(view *View) error {
 		change, err := view.withReplicas(wanted, ready(view))
-		if err == nil && wanted.Replicas < view.Replicas && !view.Allows(Release060) {
-			err = errUpgrading
-		}
 		if err != nil {
 			return cmp.Or(c.checkNodesAreCurrent(ctx, view), err)
 		}

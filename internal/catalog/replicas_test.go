@@ -59,16 +59,6 @@ func TestFewerReplicasAreOnlyOnReadyNodes(t *testing.T) {
 	}
 }
 
-func TestReplicasFallAndSparesJoinOnlyAfterTheUpgrade(t *testing.T) {
-	c := catalogtest.FoundedBy(t, catalog.Release050, 5, 1, 4).Catalog(1)
-	wantCode(t, c.SetReplicas(t.Context(), "admin", apitypes.Replicas{Replicas: 3, MayLower: true}, readyNodes(1, 2, 3, 4, 5)), catalog.CodeUpgrading)
-	_, err := c.Arrange(t.Context(), "admin", func(nodes []catalog.Node) ([]catalog.Node, error) {
-		nodes[4].State, nodes[4].Spare = catalog.Draining, true
-		return nodes, nil
-	})
-	wantCode(t, err, catalog.CodeUpgrading)
-}
-
 func TestNoEntryLowersTheReplicasBelowThree(t *testing.T) {
 	for founded, want := range map[int]int{5: 3, 3: 3, 2: 2} {
 		view := catalogtest.New(t, 5, 1, founded).Catalog(1).View()

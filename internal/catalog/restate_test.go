@@ -112,11 +112,8 @@ func withAdaAndVisits(t *testing.T, release catalog.Release) *catalogtest.Cluste
 }
 
 func TestNoLateOrderUndoesOneThatAskedForWhatWasSo(t *testing.T) {
-	for _, release := range []catalog.Release{catalog.Release050, catalog.ThisRelease} {
+	for _, release := range []catalog.Release{catalog.OldestPeer, catalog.ThisRelease} {
 		for name, set := range setters() {
-			if release == catalog.Release050 && (name == "token" || name == "choice of a vault") {
-				continue // that release has no entry for these
-			}
 			t.Run(fmt.Sprintf("%s under release %d", name, release), func(t *testing.T) {
 				t.Parallel()
 				cluster := withAdaAndVisits(t, release)
@@ -160,20 +157,11 @@ func TestARestatedSchemaIsNoRevisionAndNeedsNoGuard(t *testing.T) {
 	wantCode(t, updateVisits(t.Context(), c, true), catalog.CodeGuardNeeded)
 }
 
-func TestOnlyAnUpgradedClusterOnSeparateMachinesAwaitsAChoiceOfVault(t *testing.T) {
+func TestOnlyAClusterOnSeparateMachinesAwaitsAChoiceOfVault(t *testing.T) {
 	for _, url := range []string{"https://a.example.org:7400", "http://127.0.0.1:7400"} {
-		for _, release := range []catalog.Release{catalog.Release050, catalog.Release060} {
-			view := catalog.View{Release: release, Members: catalog.Members{Nodes: []catalog.Node{{URL: url}}}}
-			if got := view.AwaitsChoiceOfVault(); got != (strings.HasPrefix(url, "https") && release == catalog.Release060) {
-				t.Errorf("at %s under release %d, got %t", url, release, got)
-			}
+		view := catalog.View{Members: catalog.Members{Nodes: []catalog.Node{{URL: url}}}}
+		if got := view.AwaitsChoiceOfVault(); got != strings.HasPrefix(url, "https") {
+			t.Errorf("at %s, got %t", url, got)
 		}
 	}
-}
-
-func TestAChangeInHowDaysAreReadWaitsForTheUpgrade(t *testing.T) {
-	c, moved := withAdaAndVisits(t, catalog.Release050).Catalog(1), visitsFrom("seen_on")
-	moved.Tables[0].Day.Source = "billed_on"
-	_, _, err := c.UpdateDataset(t.Context(), "admin", moved)
-	wantCode(t, err, catalog.CodeUpgrading)
 }

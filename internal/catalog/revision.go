@@ -129,10 +129,6 @@ func (c *Catalog) UpdateDataset(ctx context.Context, actor string, file *schema.
 
 // CheckSchemaIsKnown refuses a schema that has a setting which some node would drop.
 func (v *View) CheckSchemaIsKnown(declared *schema.Dataset) error {
-	if declared.NeedsRelease060() && !v.Allows(Release060) {
-		return refuse(CodeUpgrading, `a vocabulary, patient_share, a key of several columns, the setting undeclared, or a change in how days, patients or keys are read, needs release 0.6.0 on every node: `+
-			`finish the upgrade, which "ration status" shows`)
-	}
 	if slices.ContainsFunc(declared.Tables, func(table *schema.Schema) bool { return table.Files != schema.Files{} }) && !v.Allows(Release070) {
 		return refuse(CodeUpgrading, `the setting files needs release 0.7.0 on every node: leave it out, or finish the upgrade, which "ration status" shows`)
 	}

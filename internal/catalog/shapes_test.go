@@ -3,25 +3,29 @@ package catalog_test
 import (
 	"errors"
 	"testing"
+	"time"
 
+	"ration/internal/apitypes"
 	"ration/internal/bucket"
+	"ration/internal/budget"
 	"ration/internal/catalog"
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/catalog/catalogtest"
 	"ration/internal/day"
 )
 
-func TestOnlyADatasetThatEveryNodeCanCountIsCreatedWithShapes(t *testing.T) {
-	for release, want := range map[catalog.Release]bool{catalog.Release050: false, catalog.Release060: true} {
-		c := withAdaAndVisits(t, release).Catalog(1)
-		if d := c.View().Dataset("visits"); (d.ShapesFrom != 0) != want || d.Schema.Tables[0].ReservesShapes != want || d.HasPaidForShapes() {
-			t.Errorf("under release %d, the dataset has shapes from version %d", release, d.ShapesFrom)
-		}
+func TestANewDatasetHasShapesWithoutPaying(t *testing.T) {
+	d := withAdaAndVisits(t, catalog.OldestPeer).Catalog(1).View().Dataset("visits")
+	if d.ShapesFrom == 0 || !d.Schema.Tables[0].ReservesShapes || d.HasPaidForShapes() {
+		t.Errorf("the dataset has shapes from version %d", d.ShapesFrom)
 	}
 }
 
 func TestACensusIsCommittedOnlyOnceAndWhileItsDatasetStaysClosed(t *testing.T) {
-	c, ctx := withAdaAndVisits(t, catalog.Release050).Catalog(1), t.Context()
-	must(t, c.RaiseRelease(ctx, catalog.ClusterActor, c.View(), catalog.Release060))
+	c, ctx := catalogtest.FoundedBy(t, catalog.Release060, 2, 1, 1).Catalog(1), t.Context()
+	must(t, c.AddUser(ctx, "admin", "ada", catalog.Analyst, apitypes.NewTokenText(), time.Time{}))
+	_, err := c.CreateWithoutShapes(ctx, "admin", visitsFrom("seen_on"), budget.DefaultSettings())
+	must(t, err)
 	dataset := func() *catalog.Dataset { return c.View().Dataset("visits") }
 	var id uint64
 	commit := func(checked *catalog.View) error {

@@ -26,9 +26,3 @@ func (v *View) checkOwnSource(change *catalogpb.AddUser) error {
 	}
 	return CheckSourceName(change.Source)
 }
-
-// NoteStop records that a guard has stopped a load of a source's own user, while some node knows no held loads.
-func (c *Catalog) NoteStop(ctx context.Context, user string) error {
-	_, err := c.commit(ctx, user, &catalogpb.Entry{Change: &catalogpb.Entry_StopLoad{StopLoad: &catalogpb.StopLoad{}}})
-	return err
-}

@@ -104,10 +104,10 @@ func (v *draft) declineVault() error {
 	return v.CheckAttach()
 }
 
-// AwaitsChoiceOfVault reports whether a cluster on separate machines has neither attached a vault nor declined one, and could now
-// do either. Only "ration up" founds a cluster without TLS, and its one machine would be lost with any vault on it.
+// AwaitsChoiceOfVault reports whether a cluster on separate machines has neither attached a vault nor declined one.
+// Only "ration up" founds a cluster without TLS, and its one machine would be lost with any vault on it.
 func (v *View) AwaitsChoiceOfVault() bool {
-	return v.Vault == nil && !v.DeclinesVault && v.Allows(Release060) && strings.HasPrefix(v.Nodes[0].URL, "https://")
+	return v.Vault == nil && !v.DeclinesVault && strings.HasPrefix(v.Nodes[0].URL, "https://")
 }
 
 // ErrNoVault refuses what needs a vault.

@@ -7,12 +7,13 @@ import (
 	"testing"
 
 	"ration/internal/cohort"
+	"ration/internal/query/expr"
 )
 
 // wantMendedIn060 checks that no answer which release 0.5.0 gave to a query can be reused, and that no new job runs under its rules.
 func wantMendedIn060(t *testing.T, sql string) {
 	t.Helper()
-	older, refusal := Prepare(must(Parse(sql)).Under(SamplerBeside050), ward, wardDays, hugeRho)
+	older, refusal := Prepare(must(Parse(sql)).Under(expr.Sampler050), ward, wardDays, hugeRho)
 	if today, err := Prepare(must(Parse(sql)), ward, wardDays, hugeRho); refusal == nil && (!older.IsOutdated() || err == nil && today.Fingerprint == older.Fingerprint) {
 		t.Errorf("an answer of sampler 4 still serves: %s", sql)
 	}
@@ -71,7 +72,7 @@ func TestOrdinaryDatesAndFloatsKeepTheirOlderAnswers(t *testing.T) {
 		"patient_id IN (SELECT patient_id FROM drugs GROUP BY 1 HAVING MIN(day) + SUM(amount)::int > MAX(day) AND AVG(amount) > 2.5)",
 	} {
 		statement := must(Parse("SELECT COUNT(*) FROM visits WHERE amount > 5 OR " + test))
-		if must(Prepare(statement.Under(SamplerBeside050), ward, wardDays, hugeRho)).IsOutdated() {
+		if must(Prepare(statement.Under(expr.Sampler050), ward, wardDays, hugeRho)).IsOutdated() {
 			t.Error(test)
 		}
 	}

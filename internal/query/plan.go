@@ -267,9 +267,5 @@ func (p *Plan) Conditions() []*scan.Filter {
 // IsOutdated reports whether a later sampler than the plan's mends its answer. No new job may run under such a plan.
 func (p *Plan) IsOutdated() bool { return p.rules.Outdated() }
 
-// NeedsUpgrade reports whether no new job may have the plan while some node has its sampler's release.
-// That node would answer it wrongly, or might refuse to plan it, and so abandon it after its charge.
-func (p *Plan) NeedsUpgrade() bool { return p.IsOutdated() || p.rules.IsDoubtful }
-
 // Mends reports whether an older sampler answers the plan's query wrongly.
 func (p *Plan) Mends(sampler uint32) bool { return max(sampler, expr.Sampler010) < p.rules.Oldest() }

@@ -17,9 +17,6 @@ import (
 // Sampler 1 draws noise from the seed itself, and later ones from noiseKey. For their other differences, see expr.Rules.
 const Sampler = expr.NewestSampler
 
-// SamplerBeside050 is the newest sampler that a node of release 0.5.0 can finish.
-const SamplerBeside050 = expr.Sampler050
-
 // Sampler returns the sampler that the plan follows, which its charge must pin.
 func (p *Plan) Sampler() uint32 { return p.rules.Sampler }
 

@@ -13,6 +13,7 @@ import (
 
 	"ration/internal/cohort"
 	"ration/internal/day"
+	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/testing/postgrestest"
 )
@@ -152,7 +153,7 @@ func compareThresholds(t *testing.T, grammar map[string][]string, deepest uint64
 // wantSameProgramUnlessMended checks that an answer of sampler 4 is reused only if its program is the one that runs today.
 func wantSameProgramUnlessMended(t *testing.T, sql string) {
 	today := must(Prepare(must(Parse(sql)), ward, wardDays, hugeRho))
-	older, err := Prepare(must(Parse(sql)).Under(SamplerBeside050), ward, wardDays, hugeRho)
+	older, err := Prepare(must(Parse(sql)).Under(expr.Sampler050), ward, wardDays, hugeRho)
 	if err != nil {
 		return
 	}

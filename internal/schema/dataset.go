@@ -199,16 +199,6 @@ func (d *Dataset) validate(validateTable func(*Schema) error) error {
 	return d.validateVocabulary()
 }
 
-// NeedsRelease060 reports whether d has something that a node of release 0.5 would drop or refuse.
-func (d *Dataset) NeedsRelease060() bool {
-	if d.Vocabulary != nil || d.Unit.PatientShare > 0 {
-		return true
-	}
-	return slices.ContainsFunc(d.Tables, func(table *Schema) bool {
-		return table.Day.Span.Disjoint || table.RowLimits != RowLimits{} || len(table.KeyColumns) > 0 || table.Moves != Unasked || slices.ContainsFunc(table.Columns, func(c Column) bool { return c.OtherIsRare || c.Literal })
-	})
-}
-
 // HasSharedID reports whether some column is Shared, which a node of release 0.6 would not know.
 func (d *Dataset) HasSharedID() bool {
 	return slices.ContainsFunc(d.Tables, func(table *Schema) bool {

@@ -25,7 +25,7 @@ func TestWhichColumnsMakeAKey(t *testing.T) {
 		}
 		var sent Dataset
 		text, _ := json.Marshal(d)
-		if err := json.Unmarshal(text, &sent); err != nil || sent.Tables[0].DescribeKey() != d.Tables[0].DescribeKey() || sent.NeedsRelease060() != strings.Contains(key, ",") {
+		if err := json.Unmarshal(text, &sent); err != nil || sent.Tables[0].DescribeKey() != d.Tables[0].DescribeKey() {
 			t.Errorf("%s is sent as %s: %v", key, text, err)
 		}
 		if visible := d.Without(Hidden{{"v", "line"}}); visible.Tables[0].DeclaresKey() == strings.Contains(key, "line") {

@@ -21,7 +21,7 @@ func TestRowLimitsSurviveTheCatalog(t *testing.T) {
 			t.Fatal(err)
 		}
 		var stored Dataset
-		if encoded, err := json.Marshal(parsed); err != nil || json.Unmarshal(encoded, &stored) != nil || !stored.NeedsRelease060() {
+		if encoded, err := json.Marshal(parsed); err != nil || json.Unmarshal(encoded, &stored) != nil || stored.Tables[0].RowLimits != parsed.Tables[0].RowLimits || stored.Tables[0].RowLimits == (RowLimits{}) {
 			t.Fatalf("%s was stored as %+v: %v", encoded, stored, err)
 		}
 		for days, want := range map[day.Day]int{1: 8, 365: 100, 366: 200, 3650: 250} {

@@ -21,7 +21,7 @@ func TestAConceptTakesItsDomainFromTheVocabulary(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if c := d.Tables[0].Columns[0]; c.Max != MaxConceptID || !c.Nullable || d.Vocabulary.Sources != [3]string{"CONCEPT.csv", "", "r.csv"} || !d.NeedsRelease060() {
+	if c := d.Tables[0].Columns[0]; c.Max != MaxConceptID || !c.Nullable || d.Vocabulary.Sources != [3]string{"CONCEPT.csv", "", "r.csv"} {
 		t.Errorf("read %+v and %+v", c, d.Vocabulary)
 	}
 	var sent Dataset

@@ -1,8 +1,10 @@
 package upgrade
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"os/exec"
@@ -14,6 +16,7 @@ import (
 
 	"ration/client"
 	"ration/internal/apitypes"
+	"ration/internal/catalog"
 	"ration/internal/testing/clustertest"
 )
 
@@ -24,11 +27,14 @@ func (c clinic) wantEngine(want apitypes.Engine) {
 	}
 }
 
-// startUpgradedClinic returns once the cluster can take a payment.
+// startUpgradedClinic returns once the cluster has this release, and can take a payment.
 func startUpgradedClinic(t *testing.T, path string) clinic {
 	c, _ := startClinic(t, path)
 	c.AwaitHealthy()
 	clustertest.Await(t, func() error {
+		if status, err := c.Admin.Status(t.Context()); err != nil || status.Release != uint32(catalog.ThisRelease) {
+			return cmp.Or(err, errors.New("the upgrade is not recorded yet"))
+		}
 		_, err := c.Admin.PayForLanes(t.Context(), "clinic", true)
 		return err
 	})

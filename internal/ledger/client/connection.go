@@ -25,6 +25,6 @@ func HasConnection(ctx context.Context) bool { return ctx.Value(isOpenKey{}) != 
 // Desert is Cancel for a job whose last connection has left. Its record says so, in case another was just joining.
 func (c *Client) Desert(ctx context.Context, user *catalog.User, id string) (*Job, error) {
 	cancel := cancelRequest(user, id)
-	cancel.Deserted = c.host.View().Allows(catalog.Release060)
+	cancel.Deserted = true
 	return c.cancel(ctx, user, id, cancel)
 }

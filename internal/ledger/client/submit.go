@@ -26,7 +26,7 @@ func (c *Client) submit(ctx context.Context, user *catalog.User, request *Reques
 	job, home := request.message(user), c.Home(request.Claim.Days)
 	job.Indexing = job.IndexingAt(home, c.Shards())
 	submission := &pb.Request{Bearer: bearerOf(user), AwaitsFree: request.AwaitsFree}
-	if untried := request.UntriedWholes; untried != nil && request.Derived == nil && c.host.View().Allows(catalog.Release060) {
+	if untried := request.UntriedWholes; untried != nil && request.Derived == nil {
 		submission.Wholes = cmp.Or(untried.message(), &pb.Search{})
 	} else if untried != nil { // the shard takes an excerpt only of the answer that its job's search finds
 		job.Wholes = untried.message()

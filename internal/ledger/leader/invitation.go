@@ -36,10 +36,6 @@ func (l *leader) invite(a *attempt) {
 	}
 	note := l.noteOn(a.key)
 	watching := slices.DeleteFunc(slices.Clone(note.watchers.list), func(w watcher) bool { return !l.pending(w.until, ledger.WatchLife) })
-	if slices.ContainsFunc(watching, func(w watcher) bool { return !w.takesInvitations }) {
-		a.needsAcceptance = false // a node of release 0.5.0 accepts by watching
-		return
-	}
 	watchMayBeOnItsWay := l.recently(l.ledAt, invitationLife) || l.recently(time.UnixMilli(waiter.ArrivalMillis), invitationLife)
 	if len(watching) == 0 && !watchMayBeOnItsWay {
 		note.unawaited, a.probe = true, true
@@ -63,7 +59,7 @@ func (i *invitation) send(to caller) { i.post(to, &pb.Reply{Invitation: i.number
 func (i *invitation) answer(from caller, accepts uint64) (isOver bool) {
 	switch {
 	case !i.recently(i.sentAt, invitationLife): // this leader has been paused, and its next tick ends the call
-	case accepts == i.number || !from.takesInvitations:
+	case accepts == i.number:
 		i.finishCall(i.number, &pb.Reply{})
 	default:
 		i.send(from)

@@ -17,7 +17,7 @@ func queueFromConnection(t *testing.T, shards int) (*cluster, *pb.Job) {
 	return c, job
 }
 
-// watch accepts no invitation if it is given 0, and is that of release 0.5.0 if it is given nil.
+// watch accepts no invitation if it is given 0.
 func (c *cluster) watch(job *pb.Job, accepts *uint64) (call uint64) {
 	return c.send(c.homeOf(job), &pb.Request{Kind: &pb.Request_Watch{Watch: job.Key().Message()}, Accepts: accepts})
 }
@@ -64,13 +64,6 @@ func TestAPausedLeaderTakesNoLateAcceptance(t *testing.T) {
 	c.now = c.now.Add(time.Minute)
 	c.run(time.Minute)
 	c.wantBalance(0, 40, 0, 0)
-}
-
-func TestAWatchOfRelease050LetsAConnectionsJobPay(t *testing.T) {
-	c, job := queueFromConnection(t, 2)
-	c.unlockEarly(1_000_000)
-	c.run(time.Minute)
-	c.wantState(pb.Decode[pb.Record](c.await(c.watch(job, nil)).Record), pb.State_STATE_ANSWERED)
 }
 
 func TestAnInvitedJobKeepsItsRoom(t *testing.T) {

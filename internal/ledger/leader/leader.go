@@ -162,7 +162,7 @@ func (l *leader) readMessage(received envelope) {
 		if request.UnmarshalVTUnsafe(encoded) == nil {
 			l.handle(caller{
 				node: received.from, shard: message.Shard, call: request.Call,
-				user: bearer.User, revokedAt: bearer.RevokedAt, watching: request.GetWatch() != nil, takesInvitations: request.Accepts != nil,
+				user: bearer.User, revokedAt: bearer.RevokedAt, watching: request.GetWatch() != nil,
 			}, &request)
 		}
 	}

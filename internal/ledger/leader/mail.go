@@ -43,8 +43,6 @@ type caller struct {
 	revokedAt uint64
 	// watching callers want no reply until they can have the job's end, with its answer.
 	watching bool
-	// takesInvitations is true of every watcher but those of release 0.5.0.
-	takesInvitations bool
 	// creating says that the reply is to the submission that logged its job.
 	creating bool
 }

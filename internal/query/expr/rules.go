@@ -24,9 +24,7 @@ type Rules struct {
 	Sampler uint32
 	// Audience shares what is worked out for the query. It changes no plan.
 	Audience memo.Audience
-	// IsDoubtful says that the release which brought Sampler might refuse the query. Any answer that it gave is still right.
-	IsDoubtful bool
-	changed    [NewestSampler + 1]bool
+	changed  [NewestSampler + 1]bool
 }
 
 // Has reports whether the query gets the mends of a sampler.
@@ -43,7 +41,6 @@ func (r *Rules) Mends(sampler uint32) bool {
 
 // Inherit takes the changes that were recorded for a part of the query. Queries of several parts are no older than Sampler040.
 func (r *Rules) Inherit(part *Rules) {
-	r.IsDoubtful = r.IsDoubtful || part.IsDoubtful
 	for sampler := Sampler050; sampler <= NewestSampler; sampler++ {
 		r.changed[sampler] = r.changed[sampler] || part.changed[sampler]
 	}

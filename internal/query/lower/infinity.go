@@ -29,9 +29,6 @@ func (l *lowering) lastRealEnd() int64 { return int64(l.days.Last.NewYear(leastY
 func withOpenEnds(request Request) *Derived {
 	l := newLowering(request)
 	derived := l.translate(request)
-	if !l.rules.Has(expr.Sampler060) && (l.seesOpenEnd || request.Aggregate.ComputesWithAnEnd()) {
-		l.rules.IsDoubtful = true // release 0.5.0 follows an end in a coarser way
-	}
 	if !l.seesOpenEnd {
 		return derived
 	}

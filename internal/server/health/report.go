@@ -2,11 +2,9 @@
 package health
 
 import (
-	"slices"
 	"time"
 
 	"ration/internal/apitypes"
-	"ration/internal/catalog"
 	"ration/internal/cluster/replica"
 	"ration/internal/shipping"
 	"ration/internal/store/segmentstore"
@@ -52,18 +50,6 @@ type Report struct {
 
 // IsReady reports whether the node answered, and serves clients.
 func (r Report) IsReady() bool { return r.Node.Up && r.Node.NotReady == "" }
-
-// SeeksBlocks is the question of a node that finds out for itself who has the day blocks. Release 0.5.0 asks with no text.
-const SeeksBlocks = "seeks blocks"
-
-// BlocksFault keeps a node of release 0.5.0 from removing another while a dataset is on day blocks.
-// It would take this node's report to mean that this node has fetched its share of them.
-func BlocksFault(view *catalog.View, question []byte) string {
-	if string(question) == SeeksBlocks || !slices.ContainsFunc(view.Datasets(), (*catalog.Dataset).KeepsBlocks) {
-		return ""
-	}
-	return "it is upgraded, and copies none of a dataset that has yet to move to the new format; ask an upgraded node"
-}
 
 // AnswersReport is answerstore.Status as it travels.
 type AnswersReport struct {

@@ -7,11 +7,8 @@ import (
 	"time"
 
 	"ration/internal/apitypes"
-	"ration/internal/budget"
 	"ration/internal/catalog"
-	"ration/internal/catalog/catalogtest"
 	"ration/internal/cluster/replica"
-	"ration/internal/schema"
 )
 
 func TestSummarize(t *testing.T) {
@@ -89,25 +86,6 @@ func TestAWaitOverlooksOnlyLaterWork(t *testing.T) {
 		if r := reports[i]; r.Node.BlocksMissing != want || r.Answers.Surplus != want {
 			t.Errorf("report %d is left with %d files and %d answers", i, r.Node.BlocksMissing, r.Answers.Surplus)
 		}
-	}
-}
-
-func TestAnOlderNodeRemovesNoneWhileADatasetIsOnBlocks(t *testing.T) {
-	known := catalogtest.New(t, 1, 1, 1).Catalog(1)
-	mayRemove := func(question string) bool {
-		r := Report{BlocksVersion: known.View().Version, RowsFault: BlocksFault(known.View(), []byte(question))}
-		_, err := checkWork(known.View(), 1, r).CheckRemoval(2, Nothing)
-		return err == nil
-	}
-	if !mayRemove("") {
-		t.Error("a removal is refused with no dataset")
-	}
-	table, err := schema.Parse([]byte("{name: visits, cap: {rho: 1}, unit: {column: patient, rows_per_day: 1, protect: day}, day: {column: day}, columns: {urgent: {type: boolean}}}"))
-	if err == nil {
-		_, err = known.CreateOnBlocks(t.Context(), "admin", schema.Of(table), &budget.Settings{})
-	}
-	if err != nil || mayRemove("") || !mayRemove(SeeksBlocks) {
-		t.Errorf("release 0.5.0 may remove a node: %t, and this one: %t, after %v", mayRemove(""), mayRemove(SeeksBlocks), err)
 	}
 }
 

@@ -36,6 +36,9 @@ func (s *Survey) HearsLeaderOf(shard int) bool {
 	})
 }
 
+// seeksBlocks tells a node of release 0.6.0 that the asker finds out for itself who has the day blocks.
+const seeksBlocks = "seeks blocks"
+
 // Gather asks the nodes for their reports, and returns them in order of ID. A
 // node that doesn't answer gets the zero report, which is not Up.
 func (s *Survey) Gather(ctx context.Context, view *catalog.View) []Report {
@@ -45,7 +48,7 @@ func (s *Survey) Gather(ctx context.Context, view *catalog.View) []Report {
 	var calls sync.WaitGroup
 	for id := range view.Peers() {
 		calls.Go(func() {
-			if reply, err := s.Transport.Call(ctx, id, transport.Status, []byte(SeeksBlocks)); err == nil {
+			if reply, err := s.Transport.Call(ctx, id, transport.Status, []byte(seeksBlocks)); err == nil {
 				_ = json.Unmarshal(reply, &reports[id-1])
 			}
 		})

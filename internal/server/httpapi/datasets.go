@@ -71,7 +71,7 @@ func (h *datasetRoutes) createDataset(c *call, packed schema.Packed) (apitypes.D
 		return apitypes.Dataset{}, err
 	}
 	settings := budget.DefaultSettings()
-	settings.Sharing = &budget.Sharing{Percent: budget.MaxSharedPercent, SurvivesErasures: h.catalog.View().Allows(catalog.Release060)}
+	settings.Sharing = &budget.Sharing{Percent: budget.MaxSharedPercent, SurvivesErasures: true}
 	settings.Immediate = declared.Unlock == schema.Immediate
 	dataset, err := h.catalog.CreateDataset(c.context(), c.user.Name, declared, settings)
 	if err == nil && h.catalog.View().SharesNames(dataset) {

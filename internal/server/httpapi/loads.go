@@ -90,6 +90,9 @@ func (h *loadRoutes) addLoadRoutes(s *Server) {
 		name: "beginLoad", method: http.MethodPost, path: "/v1/datasets/{name}/loads", roles: loaders,
 		summary: "Begin a load. Nothing changes until it is committed.",
 	}, func(c *call, request apitypes.LoadRequest) (apitypes.LoadTicket, error) {
+		if err := h.catalog.ExcludeOldReleases(c.context()); err != nil { // until then the catalog knows no earlier senders
+			return apitypes.LoadTicket{}, err
+		}
 		dataset, err := h.datasetToLoad(c, request)
 		if err != nil {
 			return apitypes.LoadTicket{}, err

@@ -19,7 +19,7 @@ import (
 // its ledger's files. That takes longer with a long history, and then goes on behind.
 const scrubWait = 3 * time.Second
 
-func (n *node) serveReport(_ context.Context, _ transport.NodeID, question []byte) ([]byte, error) {
+func (n *node) serveReport(context.Context, transport.NodeID, []byte) ([]byte, error) {
 	_, wasUnready := n.Readiness() // the list of replicas is whole only if the node was ready before and after it
 	blocks, view := n.rowsStatus(), n.catalog.View()
 	r := health.Report{ConfigDir: n.configDir, BlocksVersion: blocks.Version, Scrubbing: !n.host.Scrubbed(), Replicas: n.host.Status(), Node: apitypes.NodeStatus{
@@ -40,7 +40,7 @@ func (n *node) serveReport(_ context.Context, _ transport.NodeID, question []byt
 	r.Disk, r.Ended, r.CatalogEpoch = n.host.Disk(), n.host.Ended(), view.EpochOf(catalog.Group)
 	r.Exposed, r.HiddenFolder, r.LacksVocabulary = n.host.Exposed(), n.hiddenFolder.Load(), n.vocabularies.Missing() > 0
 	r.Answers, r.LostDays, r.RowsWhole = n.reportAnswers(), blocks.Lost, blocks.Whole
-	if r.AwaitsMerge, r.RowsFault = blocks.AwaitsMerge, health.BlocksFault(view, question); blocks.Fault != nil {
+	if r.AwaitsMerge = blocks.AwaitsMerge; blocks.Fault != nil {
 		r.RowsFault = diskFault(blocks.Fault)
 	}
 	if blocks.Slabs.Fault != nil {

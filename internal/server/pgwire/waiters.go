@@ -48,11 +48,8 @@ func (w *Waiters) add(job awaitedJob, change int) int {
 
 // serve replies with any byte if a session waits for the job.
 func (w *Waiters) serve(_ context.Context, _ transport.NodeID, question []byte) ([]byte, error) {
-	var asked struct {
-		awaitedJob
-		GivenUpFor time.Duration // another question, which only release 0.5.0 asks
-	}
-	if err := json.Unmarshal(question, &asked); err != nil || asked.GivenUpFor != 0 || w.add(asked.awaitedJob, 0) == 0 {
+	var asked awaitedJob
+	if err := json.Unmarshal(question, &asked); err != nil || w.add(asked, 0) == 0 {
 		return nil, err
 	}
 	return []byte{1}, nil

@@ -93,11 +93,7 @@ func (s *Service) excerpt(ctx context.Context, p prepared, whole *client.Draw) (
 	}
 	derived := &client.Derived{SettingsVersion: p.dataset.SettingsVersion}
 	whole.NameAsOriginal(derived)
-	free := newFreeAnswer(p.dataset, derived, paid.JSON, whole.Stored.Millis)
-	if free.isLarge() && !storesFreeAnswers(s.Catalog.View()) {
-		free = newFreeAnswer(p.dataset, derived, recipeFor(p, notes, paid.JSON), 0)
-	}
-	return free, nil
+	return newFreeAnswer(p.dataset, derived, paid.JSON, whole.Stored.Millis), nil
 }
 
 // quoteWholes is quoteExcerpt for each answer that decideOrExcerpt would try, given the first.

@@ -54,9 +54,6 @@ func newFreeAnswer(dataset *catalog.Dataset, derived *client.Derived, answer []b
 
 func (f *freeAnswer) isLarge() bool { return f != nil && f.large != nil }
 
-// storesFreeAnswers reports whether every node could read a record that names a large free answer.
-func storesFreeAnswers(view *catalog.View) bool { return view.Allows(catalog.Release060) }
-
 // addTo gives a request the answer, if there is one. It first stores a large one, which counts against the analyst whatever becomes of the job.
 func (f *freeAnswer) addTo(ctx context.Context, request *client.Request, node *Config) error {
 	if f == nil {

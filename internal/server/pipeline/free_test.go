@@ -8,7 +8,6 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/budget"
-	"ration/internal/catalog"
 	"ration/internal/ledger/client"
 )
 
@@ -104,15 +103,4 @@ func TestAnalystsShareALargeFreeAnswersKeyOnlyIfTheyMayLearnWhatOthersAsk(t *tes
 			t.Errorf("under %v, two analysts' keys are of %d and %d", reuse, millisFor(1), millisFor(2))
 		}
 	}
-}
-
-func TestALargeExcerptFromBeforeAnUpgradeKeepsItsBytes(t *testing.T) {
-	f := fixtureOf(t, catalog.Release050, 1, immediate())
-	request := f.buyLargeAnswer()
-	first := f.answered(1, "excerpt", request)
-	if draw := f.drawOf("excerpt"); first.Charged != 0 || draw.Stored != nil || f.freePuts.Load() > 0 {
-		t.Fatalf("the job paid %s, or its record names an answer, which release 0.5.0 would not read", first.Charged)
-	}
-	f.must(f.catalog.RaiseRelease(t.Context(), "admin", f.catalog.View(), catalog.Release060))
-	f.wantSameRetry("excerpt", request, first)
 }

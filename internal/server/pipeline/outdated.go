@@ -29,10 +29,7 @@ var ErrNoVocabulary = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.Co
 
 // newestSampler returns the last that a view's nodes know.
 func newestSampler(view *catalog.View) uint32 {
-	switch {
-	case !view.Allows(catalog.Release060):
-		return query.SamplerBeside050
-	case !view.Allows(catalog.Release070):
+	if !view.Allows(catalog.Release070) {
 		return expr.Sampler060
 	}
 	return query.Sampler
@@ -119,7 +116,7 @@ func replanWaiting(view *catalog.View, job *client.Request, dataVersion uint64) 
 	}
 	job.Cells = cmp.Or(job.Cells, giantCells(plan)) // release 0.4.0 stated none
 	today := resolved{Plan: plan, asked: request, dataset: dataset}
-	job.Sampler, job.Fingerprint, job.Searches = sampler, today.fingerprintIn(view.Release), today.searches()
+	job.Sampler, job.Fingerprint, job.Searches = sampler, today.fingerprint(), today.searches()
 	if priced.Sampler < expr.Sampler040 { // it has no scales, and is filed as its release would file it
 		job.Fingerprint = plan.Fingerprint[:]
 	} else if later := today.asksTheSameOf(view.DatasetByID(job.Dataset)); later != nil && job.Reuse {

@@ -162,7 +162,7 @@ func (pl *planner) checkRunnable(view *catalog.View, r resolved) (prepared, erro
 		return p, apitypes.Errorf(http.StatusBadRequest, syntax.TooLarge, "this query has %d totals, and this node's memory allows %d: "+
 			"keep fewer of a key's values with WHERE, or ask the operator for nodes with more memory", r.Cells, most)
 	}
-	if r.NeedsUpgrade() || r.followsLoads && !view.Allows(catalog.Release060) { // an older node would refuse its retry
+	if r.IsOutdated() {
 		return p, errUpgrading
 	}
 	return p, nil
@@ -208,9 +208,6 @@ func (p prepared) asSent(request apitypes.JobRequest) []byte {
 
 // tablesRead returns a job's client.Request.Tables.
 func (p prepared) tablesRead() (positions []uint32) {
-	if p.release < catalog.Release060 {
-		return nil
-	}
 	for _, read := range p.Reads() {
 		positions = append(positions, uint32(read.Table))
 	}
@@ -241,7 +238,7 @@ func (p prepared) request(user *catalog.User, id string) *client.Request {
 		Data: client.Pin{Version: p.dataVersion, History: p.dataset.History(p.dataVersion)}, Plan: nameOf(p.Plan, p.dataset), Tables: p.tablesRead(),
 		Reuse: request.MayReuse() && !p.isForfeited, ReuseOnly: request.ReuseOnly, Patience: request.PatienceOrDefault(),
 		Noise: receipt.AppendNoise(nil, p.Noises), Sampler: p.Sampler(),
-		Fingerprint: p.fingerprintIn(p.release), NoiseSize: ledger.NoiseSize(p.Noises), Searches: p.searches(), Scales: privacy.ScalesOf(p.Noises),
+		Fingerprint: p.fingerprint(), NoiseSize: ledger.NoiseSize(p.Noises), Searches: p.searches(), Scales: privacy.ScalesOf(p.Noises),
 	}
 }
 

@@ -2,12 +2,10 @@ package pipeline
 
 import (
 	"bytes"
-	"errors"
 	"strings"
 	"testing"
 
 	"ration/internal/apitypes"
-	"ration/internal/catalog"
 	"ration/internal/day"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
@@ -35,30 +33,6 @@ func TestARetryKeepsTheDateOfItsFirstTry(t *testing.T) {
 		if scans := f.scans.Load(); scans != 2 {
 			t.Errorf("two jobs took %d scans", scans)
 		}
-	}
-}
-
-func TestNewSQLWaitsForEveryNodesRelease(t *testing.T) {
-	f := fixtureOf(t, catalog.Release050, 1, immediate())
-	for _, sql := range []string{
-		onDay(10).SQL,
-		"SELECT COUNT(*) FROM visits WHERE day > TIMESTAMP '1970-01-02 09:00' AND sex LIKE 'F' ESCAPE ''",
-		"WITH t AS (SELECT sex, COUNT(*) AS n FROM visits GROUP BY 1) SELECT sex, (SELECT SUM(n) FROM t later WHERE later.sex >= t.sex) FROM t",
-	} {
-		request := count()
-		request.SQL, request.Today = sql, 10
-		if _, err := f.submit(0, "job", request); !errors.Is(err, errUpgrading) {
-			t.Errorf("%s: got %v", sql, err)
-		}
-	}
-}
-
-// A node of 0.5.0 would refuse the retry of such a job, though it was charged.
-func TestAnOpenEndWaitsForEveryNodesRelease(t *testing.T) {
-	f, request := fixtureOf(t, catalog.Release050, 1, immediate()), count()
-	request.From = apitypes.FromWhere
-	if _, err := f.submit(0, "job", request); !errors.Is(err, errUpgrading) {
-		t.Errorf("got %v", err)
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"ration/internal/admission"
-	"ration/internal/audit/receipt"
 	"ration/internal/ledger/client"
 	"ration/internal/privacy"
 	"ration/internal/query"
@@ -21,7 +20,7 @@ const recipeMark = "excerpt 1\n"
 
 // recipe stands in a job's record for an excerpt that is too large to be kept there. With the job's request and the
 // whole answer, it decides every byte, so each read works the excerpt out again. Only release 0.5.0 and the nodes
-// that run beside it write one, so none names a sampler after query.SamplerBeside050. See journal/large-free-answers.md.
+// that ran beside it wrote one, so none names a sampler after expr.Sampler050. See journal/large-free-answers.md.
 type recipe struct {
 	// Plan, Sampler, Noise, Cost and Slice are what a charge would pin.
 	Plan    []byte      `json:"plan"`
@@ -32,15 +31,6 @@ type recipe struct {
 
 	Notes  []string `json:"notes"`
 	SHA256 []byte   `json:"sha256"` // of the excerpt
-}
-
-func recipeFor(p prepared, notes []string, excerpt []byte) []byte {
-	sum := sha256.Sum256(excerpt)
-	text, _ := json.Marshal(recipe{ // no field can fail
-		Plan: nameOf(p.Plan, p.dataset), Sampler: p.Sampler(), Noise: receipt.AppendNoise(nil, p.Noises), Cost: p.Cost, Slice: []byte(p.Slice),
-		Notes: notes, SHA256: sum[:],
-	})
-	return append([]byte(recipeMark), text...)
 }
 
 var errOtherExcerpt = errors.New("the job's excerpt has other bytes than its record names")

@@ -50,14 +50,6 @@ func (r resolved) filedUnder() (fingerprints [][]byte) {
 	return fingerprints
 }
 
-// fingerprintIn returns the one to file the request under, so that nodes of a release find it too.
-func (r resolved) fingerprintIn(release catalog.Release) []byte {
-	if release >= catalog.Release060 || len(r.Searches) == 0 {
-		return r.fingerprint()
-	}
-	return revised(r.Searches[0].Fingerprints[0], r.updates(namedIn050(r.asked.SQL)))
-}
-
 // searches returns the plan's searches for an answer to reuse. An update can change what the same words
 // ask, so the fingerprints cover each update to something that it reads. Other questions stay free.
 func (r resolved) searches() []client.Search {

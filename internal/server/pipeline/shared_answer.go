@@ -178,7 +178,7 @@ func (st *sharedTables) deriveFrom(ctx context.Context, p prepared, m *stock.Mat
 		derived.Purchases, derived.Keys = m.Names()
 		free = newFreeAnswer(p.dataset, derived, m.Release(totals, p.notesOfFree(sharedNote, m.OldestVersion())...), m.ChargedMillis())
 	})
-	if err != nil || len(derived.Purchases) > mostDerivedBytes || free.isLarge() && !storesFreeAnswers(st.Catalog.View()) {
+	if err != nil || len(derived.Purchases) > mostDerivedBytes {
 		return nil, err
 	}
 	return free, nil

@@ -112,15 +112,13 @@ func (st *sharedTables) quoteShared(ctx context.Context, quote *apitypes.Quote, 
 	if err := st.executor.reserveMemory(ctx, t, p.Plan); err != nil {
 		return nil, err
 	}
-	mayBeTooLarge := p.Work.AnswerBytes > mostDerivedBytes && !storesFreeAnswers(st.Catalog.View())
-	isTried := func(m *stock.Match) bool { return m.Suffices() || mayBeTooLarge }
-	m, free, err := st.deriveIf(ctx, p, question, isTried)
+	m, free, err := st.deriveIf(ctx, p, question, (*stock.Match).Suffices)
 	switch {
 	case err != nil:
 		return nil, err
 	case m == nil:
 		quote.NotFree = st.whyNoMatch(p, question)
-	case free == nil && isTried(m):
+	case free == nil && m.Suffices():
 		quote.NotFree = "Its answer is too large to be given from shared tables. Ask for fewer groups or days at a time."
 	case !m.Suffices():
 		quote.NotFree = "The shared tables of these days are less accurate than it asks."

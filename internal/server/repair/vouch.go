@@ -45,19 +45,16 @@ func (v Voucher) Serve(ctx context.Context, _ transport.NodeID, payload []byte) 
 // passOn gives the word to every node, this one too.
 func (v Voucher) passOn(ctx context.Context) (outcome Vouched) {
 	view := v.Catalog.View()
-	reports := v.Gather(ctx, view)
 	ctx, cancel := context.WithTimeout(ctx, health.ReportTimeout)
 	defer cancel()
 	replies := make([]*Vouched, len(view.Nodes))
 	var calls sync.WaitGroup
 	for id := range view.Peers() {
-		if catalog.Release(reports[id-1].Node.Release) >= catalog.Release060 {
-			calls.Go(func() {
-				if reply, err := v.Transport.Call(ctx, id, transport.Vouch, []byte(ifWaiting)); err == nil {
-					_ = json.Unmarshal(reply, &replies[id-1]) // the node then counts as missed
-				}
-			})
-		}
+		calls.Go(func() {
+			if reply, err := v.Transport.Call(ctx, id, transport.Vouch, []byte(ifWaiting)); err == nil {
+				_ = json.Unmarshal(reply, &replies[id-1]) // the node then counts as missed
+			}
+		})
 	}
 	calls.Wait()
 	for _, node := range view.Nodes {

@@ -41,11 +41,9 @@ func (s *Service) Commit(ctx context.Context, user *catalog.User, dataset *catal
 	dataset = view.DatasetByID(t.Dataset)
 	reply.Ready, reply.IsAnothers = err == nil, !dataset.HasReceived(t.loadID())
 	switch held := dataset.Held.At(reply.Version); {
-	case hidesVersions(view, user):
+	case isToken(user):
 		awaitStep(ctx, c.triedAt)
 		reply.Version, reply.Outcome, reply.Received = 0, nil, true
-	case isToken(user):
-		reply.Outcome = nil
 	case held != nil && !held.IsAccepted:
 		return reply, apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadHeld, `this load was stopped, and held as number %d: see "ration source held %s"`, held.Version, dataset.Schema.Name)
 	case reply.Outcome == nil && !reply.IsAnothers: // an earlier copy of the request has committed it
@@ -211,7 +209,7 @@ func (c *candidate) checkPlace(view *catalog.View, dataset *catalog.Dataset) err
 	if err := cmp.Or(view.CheckNewDays(dataset, c.Days), c.check(dataset), c.checkYears(view, dataset)); err != nil {
 		return stop(apitypes.CodeLoadConflict, "%v", err)
 	}
-	return cmp.Or(c.checkIDs(dataset), c.checkOrder(dataset), c.checkUnnamedInUpgrade(view, dataset))
+	return cmp.Or(c.checkIDs(dataset), c.checkOrder(dataset))
 }
 
 // publish commits a load that has passed its trial on a view's loads.

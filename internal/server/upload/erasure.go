@@ -126,8 +126,6 @@ func (e *erasure) plan(ctx context.Context, store Store, view *catalog.View, dat
 	if e.request.Restore { // whose buckets may have lost what a lookup needs
 		e.patients = slices.AppendSeq(e.patients, maps.Keys(dataset.Aliases.Index()))
 		return nil
-	} else if !view.Allows(catalog.Release060) {
-		return nil
 	}
 
 	asked := bucket.Lookup{Patients: slices.Clone(e.patients), Leaving: pairs.unfinished, ForMerge: readsRows && pairs.movesAny(), WithDays: true, MostBytes: mostMovedBytes}

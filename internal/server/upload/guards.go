@@ -69,7 +69,6 @@ func (c *candidate) checkReading(dataset *catalog.Dataset) error {
 }
 
 // loaderRelease returns the release that the loader has stated, or else 6 if it lists lacked columns.
-// The command of 0.5.0 does that only for a table that any loader may load: see LoadTicket.IsUpgraded.
 func (c *candidate) loaderRelease() int {
 	if c.request.LackedColumns == nil {
 		return c.request.Release
@@ -77,7 +76,7 @@ func (c *candidate) loaderRelease() int {
 	return max(c.request.Release, int(catalog.Release060))
 }
 
-// checkLoader refuses a loader that has ignored a rule of the table. The command of release 0.4.0 is known by its not listing lacked columns.
+// checkLoader refuses a loader that has ignored a rule of the table. A command before release 0.6.0 is known by its not listing lacked columns.
 func (c *candidate) checkLoader(dataset *catalog.Dataset) error {
 	if table := c.table(dataset); c.accepts == 0 && c.loaderRelease() < table.LoaderRelease() {
 		return stop(apitypes.CodeOldLoader, "%s has settings that a loader before release 0.%d.0 ignores, so its rows could be wrong; "+

@@ -37,9 +37,6 @@ func readHeld(held *catalog.HeldLoad, dataset uint32) (request heldRequest, t ti
 
 // hold decides a token's load that a guard has stopped, on top of a view's loads.
 func (s *Service) hold(ctx context.Context, view *catalog.View, c *candidate, why *apitypes.Error) (version uint64, _ error) {
-	if !view.Allows(catalog.Release060) {
-		return 0, s.stopInUpgrade(ctx, c.user, why)
-	}
 	request, err := json.Marshal(heldRequest{heldRequestFormat, c.String(), c.request, c.follows})
 	if err != nil {
 		return 0, err

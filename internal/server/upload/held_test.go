@@ -12,8 +12,6 @@ import (
 	"ration/client/load"
 	"ration/internal/apitypes"
 	"ration/internal/bucket"
-	"ration/internal/catalog"
-	"ration/internal/catalog/catalogtest"
 	"ration/internal/day"
 )
 
@@ -200,20 +198,6 @@ func TestATokenCanNameNoVersionOfTheCatalog(t *testing.T) {
 	_, err := c.client.BeginLoad(t.Context(), "visits", apitypes.LoadRequest{From: &first, To: &first, IDRules: 9, SendsAllRows: true, Revision: &c.dataset().Revision})
 	c.equal(apitypes.HasCode(err, apitypes.CodeUnknownLoad), true)
 	c.equal(c.loaded(c.loadDay(first, false)).Version, uint64(0))
-}
-
-func TestDuringAnUpgradeATokenHearsOfAStopButNotWhy(t *testing.T) {
-	t.Parallel()
-	c := &cluster{T: t, header: "id,date,n,later", catalogs: catalogtest.FoundedBy(t, catalog.Release050, 3, 1, 3)}
-	c.declareLater()
-	c.loaded(c.loadDay(first+1, false, []string{"1,2020-12-02,true,true"}))
-	c.useSourcesToken()
-	c.loaded(c.loadDay(first, false, []string{"1,2020-12-01,true,true"}))
-	_, err := c.loadDay(first, false)
-	c.says("only once every node is upgraded", err)
-	_, err = c.loadDay(first+1, true, []string{"1,2020-12-02,true,true"})
-	c.says("loaded without --source", err)
-	c.equal(len(c.dataset().Held), 0)
 }
 
 func TestATokenSendsItsDaysAgainAfterARestore(t *testing.T) {

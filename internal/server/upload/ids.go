@@ -14,8 +14,8 @@ import (
 )
 
 // checkDeclared refuses a sender of whom nobody has said whether its IDs are the other senders'. It goes by no row.
-func checkDeclared(view *catalog.View, dataset *catalog.Dataset, source string) error {
-	if !view.Allows(catalog.Release060) || dataset.Senders.Admits(source) {
+func checkDeclared(dataset *catalog.Dataset, source string) error {
+	if dataset.Senders.Admits(source) {
 		return nil
 	}
 	name := dataset.Schema.Name

@@ -265,7 +265,7 @@ func TestANodeRefusesALoaderThatWouldIgnoreARule(t *testing.T) {
 			reply, err := c.client.UploadDays(t.Context(), "members", ticket.ID, first, body)
 			c.check(err)
 			commit := apitypes.CommitRequest{Parts: [][]byte{reply.Part}, Clamps: make([]trim.Clamps, 1)}
-			if release >= 6 || ticket.IsUpgraded { // as each release's command does
+			if release >= 6 { // as each release's command does
 				commit.LackedColumns = []int{}
 			}
 			if release == 7 {

@@ -96,16 +96,15 @@ func (s *Service) Begin(user *catalog.User, dataset *catalog.Dataset, request ap
 		}
 		t.Resumes = earlier.firstID()
 	}
-	if err := checkDeclared(view, dataset, t.Source); err != nil && t.Source != "" { // a ticket with no source may be for a restore or an erasure
+	if err := checkDeclared(dataset, t.Source); err != nil && t.Source != "" { // a ticket with no source may be for a restore or an erasure
 		return reply, err
 	}
 	ids := dataset.IDsOf(t.Source)
 	reply = apitypes.LoadTicket{
-		ID: s.showTicket(view, user, t), Schema: t.table(dataset), Source: t.Source, HashKey: ids.HashKey, IDForm: ids.Form, IDsOf: ids.Owner,
-		Loaded: dataset.Loaded(), Revision: showRevision(view, user, dataset, t.Revision), SeesCounts: !isToken(user),
+		ID: s.showTicket(user, t), Schema: t.table(dataset), Source: t.Source, HashKey: ids.HashKey, IDForm: ids.Form, IDsOf: ids.Owner,
+		Loaded: dataset.Loaded(), Revision: showRevision(user, dataset, t.Revision), SeesCounts: !isToken(user), TakesLaterTables: true,
 	}
-	reply.TakesLaterTables = view.Allows(catalog.Release060)
-	if reply.IsUpgraded = reply.Schema.LoaderRelease() == 0; view.Allows(catalog.Release070) {
+	if view.Allows(catalog.Release070) {
 		reply.NeedsRelease = reply.Schema.LoaderRelease()
 	}
 	reply.TakesNamedDays = view.Allows(catalog.Release070) && hasLastingSpans(reply.Schema)

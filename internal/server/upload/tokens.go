@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"cmp"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -11,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"ration/internal/apitypes"
 	"ration/internal/catalog"
 )
 
@@ -29,21 +27,17 @@ func knownTo(user *catalog.User, dataset *catalog.Dataset) *catalog.Dataset {
 	return dataset
 }
 
-// hidesVersions reports whether a user must see no version of the catalog. Each commit brings a checkpoint, and a hold none.
-func hidesVersions(view *catalog.View, user *catalog.User) bool {
-	return isToken(user) && view.Allows(catalog.Release060)
-}
-
-// mayKnow reports whether a user may name a version. A token could otherwise ask whether that version exists.
+// mayKnow reports whether a user may name a version. A token must see none, nor ask whether one exists,
+// since each commit brings a checkpoint, and a hold none.
 func mayKnow(view *catalog.View, user *catalog.User, version uint64) bool {
-	return !hidesVersions(view, user) || version <= view.HoldsLoadsFrom
+	return !isToken(user) || version <= view.HoldsLoadsFrom
 }
 
 // firstPosition stands for a schema's first revision in a token's ticket, and the next numbers for the later ones. No version is as high.
 const firstPosition = 1 << 52
 
-func showRevision(view *catalog.View, user *catalog.User, dataset *catalog.Dataset, revision uint64) uint64 {
-	if !hidesVersions(view, user) {
+func showRevision(user *catalog.User, dataset *catalog.Dataset, revision uint64) uint64 {
+	if !isToken(user) {
 		return revision
 	}
 	return firstPosition + uint64(slices.Index(dataset.Revisions(), revision))
@@ -74,8 +68,8 @@ func (s *Service) ticketCipher() cipher.AEAD {
 }
 
 // showTicket returns a load's ID, as its user gets it.
-func (s *Service) showTicket(view *catalog.View, user *catalog.User, t ticket) string {
-	if !hidesVersions(view, user) {
+func (s *Service) showTicket(user *catalog.User, t ticket) string {
+	if !isToken(user) {
 		return t.String()
 	}
 	return base64.RawURLEncoding.EncodeToString(s.ticketCipher().Seal([]byte{encryptedTicketFormat}, nil, []byte(t.String()), nil))
@@ -108,19 +102,4 @@ func awaitStep(ctx context.Context, since time.Time) {
 	case <-time.After(replyStep - time.Since(since)%replyStep):
 	case <-ctx.Done():
 	}
-}
-
-// stopInUpgrade stands in for a hold while some node knows none. The token then learns of the stop, so auditors do first.
-func (s *Service) stopInUpgrade(ctx context.Context, user *catalog.User, why *apitypes.Error) error {
-	return cmp.Or(s.catalog.NoteStop(ctx, user.Name), stop(why.Code, "the cluster stopped this load, and can hold it for a steward only once every node is upgraded; "+
-		"send the file again then, or have a steward load it"))
-}
-
-// checkUnnamedInUpgrade keeps such a stop from telling a token the values of the rows that have no source.
-func (c *candidate) checkUnnamedInUpgrade(view *catalog.View, dataset *catalog.Dataset) error {
-	if isToken(c.user) && !view.Allows(catalog.Release060) && !c.keepsApart(dataset) && dataset.HasFed(c.load.Table, 0, c.Days) {
-		return stop(apitypes.CodeUnsureRepeats, "some of these days were loaded without --source, and a source's token can load those only once every node is upgraded; "+
-			"have a steward load the file, or give --beside-unnamed if those rows are another sender's")
-	}
-	return nil
 }

@@ -84,8 +84,8 @@ type dayTally struct {
 // follow makes the candidate's load the next one after a view's.
 func (c *candidate) follow(view *catalog.View) {
 	dataset := view.DatasetByID(c.Dataset)
-	c.load.Source, c.load.Rules = dataset.SourceNumber(c.Source), bucket.UsualRules
-	c.undeclared = checkDeclared(view, dataset, c.Source)
+	c.load.Source, c.load.Rules = dataset.SourceNumber(c.Source), bucket.UsualRules|bucket.RulesOf060
+	c.undeclared = checkDeclared(dataset, c.Source)
 	if c.keepsApart(dataset) {
 		c.load.Rules |= bucket.KeepsApart
 	}
@@ -97,9 +97,6 @@ func (c *candidate) follow(view *catalog.View) {
 	}
 	if c.request.Final {
 		c.load.Rules |= bucket.IsFinal
-	}
-	if view.Allows(catalog.Release060) {
-		c.load.Rules |= bucket.RulesOf060
 	}
 	if view.Allows(catalog.Release070) && c.joinsSources(dataset) {
 		c.load.Rules |= bucket.JoinsSources

@@ -174,8 +174,6 @@ func (s *Store) serve(ctx context.Context, _ transport.NodeID, payload []byte) (
 	}
 }
 
-// answer is also for nodes of release 0.5.0, which still scan and repair blocks. It names no block for their
-// other verbs, so they never drop a copy on this node's word.
 func (s *Store) answer(payload []byte) ([]byte, error) {
 	request, view := new(blockstorepb.BlockRequest), s.view()
 	if err := proto.Unmarshal(payload, request); err != nil {
@@ -194,7 +192,7 @@ func (s *Store) answer(payload []byte) ([]byte, error) {
 				held, reply.Files = keys[i:i+1], [][]byte{file}
 			}
 		}
-	case blockstorepb.BlockRequest_SEEK, blockstorepb.BlockRequest_SEEK_STRAYS:
+	case blockstorepb.BlockRequest_SEEK:
 		held = slices.DeleteFunc(keys, func(k key) bool { return !s.folder.has(dataset, k) })
 	default:
 	}

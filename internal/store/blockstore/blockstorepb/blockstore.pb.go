@@ -24,10 +24,9 @@ const (
 type BlockRequest_Verb int32
 
 const (
-	BlockRequest_UNKNOWN     BlockRequest_Verb = 0
-	BlockRequest_FETCH       BlockRequest_Verb = 2 // return the file of the first that is held; release 0.5.0 may return more
-	BlockRequest_SEEK        BlockRequest_Verb = 5 // name those held
-	BlockRequest_SEEK_STRAYS BlockRequest_Verb = 6 // the same, which only release 0.5.0 asks
+	BlockRequest_UNKNOWN BlockRequest_Verb = 0
+	BlockRequest_FETCH   BlockRequest_Verb = 2 // return the file of the first that is held
+	BlockRequest_SEEK    BlockRequest_Verb = 5 // name those held
 )
 
 // Enum value maps for BlockRequest_Verb.
@@ -36,13 +35,11 @@ var (
 		0: "UNKNOWN",
 		2: "FETCH",
 		5: "SEEK",
-		6: "SEEK_STRAYS",
 	}
 	BlockRequest_Verb_value = map[string]int32{
-		"UNKNOWN":     0,
-		"FETCH":       2,
-		"SEEK":        5,
-		"SEEK_STRAYS": 6,
+		"UNKNOWN": 0,
+		"FETCH":   2,
+		"SEEK":    5,
 	}
 )
 
@@ -311,15 +308,14 @@ const file_internal_store_blockstore_blockstorepb_blockstore_proto_rawDesc = "" 
 	"\aStretch\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x06R\x04load\x12\x1b\n" +
 	"\tfirst_day\x18\x02 \x01(\x11R\bfirstDay\x12\x12\n" +
-	"\x04days\x18\x03 \x01(\rR\x04days\"\xda\x01\n" +
+	"\x04days\x18\x03 \x01(\rR\x04days\"\xc9\x01\n" +
 	"\fBlockRequest\x128\n" +
 	"\x04verb\x18\x01 \x01(\x0e2$.ration.blockstore.BlockRequest.VerbR\x04verb\x12+\n" +
-	"\x04keys\x18\x02 \x01(\v2\x17.ration.blockstore.KeysR\x04keys\"Q\n" +
+	"\x04keys\x18\x02 \x01(\v2\x17.ration.blockstore.KeysR\x04keys\"@\n" +
 	"\x04Verb\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\t\n" +
 	"\x05FETCH\x10\x02\x12\b\n" +
-	"\x04SEEK\x10\x05\x12\x0f\n" +
-	"\vSEEK_STRAYS\x10\x06\"\x04\b\x01\x10\x01\"\x04\b\x03\x10\x03\"\x04\b\x04\x10\x04\"\x04\b\a\x10\vJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\n" +
+	"\x04SEEK\x10\x05\"\x04\b\x01\x10\x01\"\x04\b\x03\x10\x03\"\x04\b\x04\x10\x04\"\x04\b\x06\x10\vJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\n" +
 	"\x10\r\"k\n" +
 	"\n" +
 	"BlockReply\x12+\n" +

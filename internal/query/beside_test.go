@@ -13,20 +13,21 @@ import (
 
 	"ration/internal/day"
 	"ration/internal/privacy"
+	"ration/internal/query/expr"
 	"ration/internal/schema"
 )
 
-var beside050Queries = flag.Uint64("beside050.queries", 500, "how many random queries release 0.5.0 is given")
+var besideQueries = flag.Uint64("beside.queries", 500, "how many random queries release 0.6.0 is given")
 
-// release050 is the commit of that release.
-const release050 = "da5665f5"
+// release060 is the commit of that release.
+const release060 = "1f7192b3"
 
-// A node of release 0.5.0 abandons a charged job that it can't plan, and the budget stays spent. So this builds that release's
+// A node of release 0.6.0 abandons a charged job that it can't plan, and the budget stays spent. So this builds that release's
 // planner, and gives it the jobs that this one would take during an upgrade.
-func TestRelease050CanFinishEveryJobThatIsTakenBesideIt(t *testing.T) {
+func TestRelease060CanFinishEveryJobThatIsTakenBesideIt(t *testing.T) {
 	t.Parallel()
-	if exec.Command("git", "cat-file", "-e", release050).Run() != nil {
-		t.Skip("this checkout lacks the commit", release050)
+	if exec.Command("git", "cat-file", "-e", release060).Run() != nil {
+		t.Skip("this checkout lacks the commit", release060)
 	}
 	var jobs bytes.Buffer
 	taken := 0
@@ -35,8 +36,8 @@ func TestRelease050CanFinishEveryJobThatIsTakenBesideIt(t *testing.T) {
 		if err != nil {
 			return
 		}
-		plan, err := Prepare(statement.Under(SamplerBeside050), dataset, days, ask)
-		if err != nil || plan.NeedsUpgrade() {
+		plan, err := Prepare(statement.Under(expr.Sampler060), dataset, days, ask)
+		if err != nil || plan.IsOutdated() {
 			return
 		}
 		taken++
@@ -44,7 +45,7 @@ func TestRelease050CanFinishEveryJobThatIsTakenBesideIt(t *testing.T) {
 		jobs.Write(must(json.Marshal(map[string]any{"Dataset": dataset, "SQL": sql, "Charge": charge, "Slice": []byte(plan.Slice), "Hash": fmt.Sprintf("%x", plan.Hash())})))
 	}
 	year, far := day.Range{First: day.Date(2026, 1, 1), Last: day.Date(2026, 12, 31)}, withFarMax(openSpans)
-	for seed := range *beside050Queries {
+	for seed := range *besideQueries {
 		random, ask := rand.New(rand.NewPCG(seed, 16)), []privacy.Ask{{Rho: "0.5"}, {Epsilon: "0.5"}, {Error: "5000"}}[seed%3]
 		sql, dataset, days := randomQuery(uint8(random.IntN(queryKinds)), seed)
 		for range random.IntN(3) {
@@ -56,13 +57,13 @@ func TestRelease050CanFinishEveryJobThatIsTakenBesideIt(t *testing.T) {
 		offer(tenYearsLater.Replace(sql), far, year, ask)
 	}
 
-	const script = `git -C ../.. archive "$1" go.mod go.sum internal | tar -x -C "$2"; cp -r ../../test/upgrade/testdata/finish050 "$2"; cd "$2"; go run ./finish050`
-	old := exec.CommandContext(t.Context(), "sh", "-ec", script, "sh", release050, t.TempDir())
+	const script = `git -C ../.. archive "$1" go.mod go.sum internal | tar -x -C "$2"; cp -r ../../test/upgrade/testdata/finish060 "$2"; cd "$2"; go run ./finish060`
+	old := exec.CommandContext(t.Context(), "sh", "-ec", script, "sh", release060, t.TempDir())
 	old.Stdin, old.Stderr = &jobs, t.Output()
 	if abandoned, err := old.Output(); err != nil || len(abandoned) > 0 {
 		t.Errorf("%v; of %d jobs, it would abandon %d:\n%s", err, taken, bytes.Count(abandoned, []byte("\n")), abandoned)
 	}
-	if t.Log(taken, "were taken"); uint64(taken) < *beside050Queries/2 {
+	if t.Log(taken, "were taken"); uint64(taken) < *besideQueries/2 {
 		t.Error("too few queries run during an upgrade")
 	}
 }
@@ -74,7 +75,7 @@ func TestTheUsualTestsOfAnEndRunDuringAnUpgrade(t *testing.T) {
 		"COUNT(*) FROM labs JOIN enrolment USING (patient_id) WHERE day BETWEEN start_day AND COALESCE(end_day, '2027-03-09')",
 		"SUM(LEAST(end_day, '2026-12-31') - GREATEST(start_day, '2026-01-01') + 1) FROM enrolment",
 	} {
-		if must(Prepare(must(Parse("SELECT "+tail)).Under(SamplerBeside050), members, memberDays, hugeRho)).NeedsUpgrade() {
+		if must(Prepare(must(Parse("SELECT "+tail)).Under(expr.Sampler060), members, memberDays, hugeRho)).IsOutdated() {
 			t.Errorf("%s waits for the last node", tail)
 		}
 	}

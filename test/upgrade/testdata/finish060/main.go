@@ -1,4 +1,4 @@
-// This program is built within the source of release 0.5.0. It reads charged jobs in JSON, and prints those that the release could not finish.
+// This program is built within the source of release 0.6.0. It reads charged jobs in JSON, and prints those that the release could not finish.
 package main
 
 import (
