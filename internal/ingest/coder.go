@@ -246,6 +246,7 @@ func (c *coder) writtenDate(position int, text []byte, line int64) (uint32, Prob
 		case (position > 0 || c.layout.ofPatients) && f.standsForNone(reading.Day):
 			return noDate, Unreadable, nil
 		case !reading.Zoned:
+			c.evenDates[position].note(reading.Day, text, line, f.header)
 			return uint32(reading.Day), 0, nil
 		case c.plan.schema.Day.IsMachinesZone():
 			return 0, 0, fmt.Errorf("%s is %q, and this dataset's zone, %s, is another on each machine; export local times without an offset",

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -13,23 +14,31 @@ import (
 // so each is judged alone.
 type habits struct {
 	firstLine, lastLine int64 // of a run within one file
+	rows                int64 // of the runs that were merged into these
 
 	numbers   []numberReader // for each field
 	midnights []midnights    // for each field
+	evenDates []evenDates    // for each field
 	damage    []damage       // for each field, and then for the patients' IDs
 }
 
 func newHabits(l *layout) *habits {
-	return &habits{numbers: slices.Repeat([]numberReader{{mark: l.decimalMark}}, len(l.fields)), midnights: make([]midnights, len(l.fields)), damage: make([]damage, len(l.fields)+1)}
+	fields := len(l.fields)
+	return &habits{
+		numbers: slices.Repeat([]numberReader{{mark: l.decimalMark}}, fields), midnights: make([]midnights, fields),
+		evenDates: make([]evenDates, fields), damage: make([]damage, fields+1),
+	}
 }
 
 func (h *habits) merge(other *habits) {
+	h.rows += other.lastLine - other.firstLine + 1
 	for field := range other.damage {
 		h.damage[field].merge(&other.damage[field])
 	}
 	for field := range other.midnights {
 		h.numbers[field].merge(&other.numbers[field])
 		h.midnights[field].merge(&other.midnights[field])
+		h.evenDates[field].merge(&other.evenDates[field])
 	}
 }
 
@@ -61,7 +70,7 @@ func checkHabits(coders []*coder) error {
 			return err
 		}
 	}
-	return checkDaysOfMidnights(coders, parts)
+	return cmp.Or(checkEvenDates(plan, layout, parts), checkDaysOfMidnights(coders, parts))
 }
 
 func (h *habits) check(p *plan, l *layout) error {

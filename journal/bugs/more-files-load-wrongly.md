@@ -14,5 +14,5 @@
 **What is left.**
 
 - Joined files that are cut between members at a row's end are byte for byte fewer whole files.
-- CSV that was written from 32-bit floats has `20260304.0`, as sound CSV from 64-bit floats has. It stops at its empty days, unless those are allowed, and at a month's first day, which becomes day 0.
+- CSV that was written from 32-bit floats has `20260304.0`, as sound CSV from 64-bit floats has. [Its lack of odd days now stops it](float-dates-in-csv.md).
 - A vocabulary that 0.6.0 built seems to have every column, until its next update.
