@@ -176,8 +176,9 @@ func (d *Dataset) OldestTotals() uint64 {
 }
 
 // Orders returns the shared tables to buy. Demand buys none while totals are suspended, since those may come back.
+// Nor does it during a backfill: an order goes by age, and would buy the newest days of every step.
 func (d *Dataset) Orders() []*budget.Order {
-	if d.SuspendsTotals() {
+	if d.SuspendsTotals() || len(d.Settings.GetSharing().GetChosen()) > 0 && d.BackfillsUntil().After(time.Now()) {
 		return d.Settings.GetSharing().GetDeclared()
 	}
 	return d.Settings.Orders()

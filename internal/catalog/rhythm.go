@@ -53,6 +53,27 @@ func (d *Dataset) noteNight(load *Load) {
 	d.nights = withKey(d.nights, load.Table, append(nights[max(0, len(nights)+1-nightsKept):], tonight))
 }
 
+// BackfillsUntil returns when the newest day will have come to rest, if several loads within a night's length have moved it
+// by nightsKept days or more. Otherwise it returns the zero time.
+func (d *Dataset) BackfillsUntil() (until time.Time) {
+	last := d.FirstLoadedAt(d.Newest)
+	if time.Until(last) > d.DayLength() { // some clock is wrong
+		return until
+	}
+	for _, nights := range d.nights {
+		steps, days := 0, day.Day(0)
+		for _, n := range nights {
+			if n.newest > n.before && last.Sub(n.began) < d.NightLength() && !d.FirstLoadedAt(n.newest).Before(n.began) {
+				steps, days = steps+1, days+n.newest-n.before
+			}
+		}
+		if steps > 1 && days >= nightsKept {
+			return last.Add(d.NightLength())
+		}
+	}
+	return until
+}
+
 // DayLength returns how long the scheduler takes a day to be.
 func (d *Dataset) DayLength() time.Duration {
 	return time.Duration(d.Settings.DayMillis()) * time.Millisecond

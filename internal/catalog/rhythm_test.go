@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"ration/internal/bucket"
+	"ration/internal/budget"
 )
 
 func TestATablesRhythmFollowsItsRoutineNights(t *testing.T) {
@@ -88,5 +89,35 @@ func TestATablesFirstLoadOfADayIsNeitherAnothersNorItsLast(t *testing.T) {
 	}
 	if got := l.dataset().FirstLoadOf(0, nights(6, 6).First); !got.Equal(start.Add(time.Hour)) {
 		t.Errorf("got %v after the start", got.Sub(start))
+	}
+}
+
+func TestDemandBuysNothingWhileABackfillMovesTheNewestDay(t *testing.T) {
+	const night = 24 * time.Hour
+	for name, c := range map[string]struct {
+		table, steps, days int
+		apart              time.Duration
+		waits              bool
+	}{
+		"months":                  {0, 3, 30, time.Hour, true},
+		"single days":             {0, 40, 1, time.Minute, true},
+		"one month at once":       {0, 1, 30, time.Hour, false},
+		"a week after an outage":  {0, 7, 1, time.Minute, false},
+		"a month in each night":   {0, 3, 30, night, false},
+		"another table's history": {1, 3, 30, time.Hour, false},
+	} {
+		l := newFeedLog(t)
+		l.now = time.Now().Add(-100 * night)
+		l.load(0, "", bucket.Append, nights(0, 99))
+		first := 100 * (1 - c.table)
+		for step := range c.steps {
+			l.now = time.Now().Add(-time.Duration(c.steps-step) * c.apart)
+			l.load(c.table, "", bucket.Append, nights(first+step*c.days, first+(step+1)*c.days-1))
+		}
+		dataset := *l.dataset()
+		dataset.Settings = &budget.Settings{Reuse: budget.Reuse_REUSE_ANYONE, Sharing: &budget.Sharing{Percent: 80, Chosen: []*budget.Order{{Name: "visits", Cost: 1, Days: 7}}}}
+		if waits, until := len(dataset.Orders()) == 0, dataset.BackfillsUntil(); waits != c.waits || until.After(l.now.Add(night/2)) {
+			t.Errorf("%s: waiting is %v, until %v", name, waits, until)
+		}
 	}
 }

@@ -24,4 +24,4 @@ In `TestJobsThatTheirAnalystsMayNoLongerSendAreNoDemand`, each now asks about an
 **Cost.** During a rolling upgrade, no table with unread ages is chosen. The share of jobs that is answered did not fall.
 With seed 501 and 1,500 jobs a day for 28 days, `reporting` went from 61.0% to 61.5%, and `shifting` from 61.5% to 62.2%.
 
-**Left.** A backfill that moves the newest day in many steps moves an order's ages with it, and each step buys them.
+A backfill [still moved an order's ages with it](backfill-buys-at-every-step.md).

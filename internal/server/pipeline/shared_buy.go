@@ -94,6 +94,9 @@ func (st *sharedTables) isNewest(dataset *catalog.Dataset) bool {
 // buyAll takes the newest run of days first. One whose shard is down does not hold up the others.
 func (r *round) buyAll(ctx context.Context) (err error) {
 	defer bug.Catch(&err)
+	if until := r.dataset.BackfillsUntil(); until.After(time.Now()) {
+		r.repeatBy(until)
+	}
 	days, orders := r.dataset.UnretiredDays(), r.dataset.Orders()
 	for run := days.Last.Run(); days.Len() > 0 && run >= days.First.Run() && r.shared.isNewest(r.dataset); run-- {
 		part := run.Days().Intersect(days)
