@@ -39,6 +39,33 @@ That breaks the argument's second sentence. Storing both rows breaks the planner
 
 B and C need one stop or one bit to stay. A is the choice itself: **either an answer is right or says what it lacks, or nobody can tell that one patient was held.** The brief puts a wrong answer first, so the stops stay.
 
+## A token's questions by themselves
+
+Can a token's verdict follow from its own source's files and public facts alone? These guards read more:
+
+| The guard | What it reads of others | Without it |
+|---|---|---|
+| A repeat, a correction or a key beside rows with no source | Whether the patient has such a row | A visit counts twice. Holding every load of such days reads no row, but holds each night of a renamed feed's spans for good. |
+| Removed, changed or blanked rows, keys within the source, and a year's whole table | Whether the source's earlier row found room, or its patient is erased | A cut export deletes rows. Judging by what was sent needs [a bucket of the source's own](what-a-token-is-told.md#a-third-attempt-a-bucket-of-the-sources-own), which lost rows. |
+| A row that moves to a full day | Who has filled it | A stored row is lost, with no flag. |
+| The bound on losses, and a file's own | Whether others have used the patient's places or days | Answers quote a false bound. Telling the steward afterwards mends no answer that was given. |
+| Keys under a merged ID | Whether the patient was merged | A visit counts twice. |
+
+Each prevents a wrong answer or a lost row. And any one of the first four asks about any patient and day: 200 made-up rows that are surely dropped turn the bound into a test of the next row. So ending some of them narrows nothing.
+
+**What can be bounded is how often a token asks.** Once a source has five open holds that guards gave, its token's further loads are held whatever their rows, until a steward has settled one.
+
+1. Between two acts of a steward, the verdicts on a source's loads are then commits, with at most five holds among them, and after the fifth only holds. So *n* files show at most 5 log₂(*n* + 1) bits, where they showed *n*.
+2. Holds that only follow another, in a folder or on the same days, are not counted. Their verdict follows from earlier ones, so they show nothing new. A load that a guard stops as well does count.
+3. Loads that run at once can't pass the count together, since each hold overtakes every trial that began before it.
+4. The token itself hears nothing new. The rule is one more guard, after the same trial, and only turns a commit into a hold.
+5. No row is lost. Such a load is kept as any held one is, and needs no flag to be accepted.
+
+That is no privacy guarantee. Five hits can be five secrets, and a question whose answer was guessed rightly costs nothing. But a patient's calendar can no longer be read overnight, nor a list of people checked.
+A steward who accepts or dismisses unexplained loads, and leaves the token alone, lets it go on.
+
+Barring at the first hold would be narrower. One bad night would then stop a feed, though its next file usually replaces that night.
+
 ## A day after today
 
 A load may create a future day only if the file has a row on it, which guards against a mistyped `--to`. That makes the day's existence a fact about its patients.
