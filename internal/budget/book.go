@@ -3,7 +3,7 @@
 // give the same book on every replica.
 //
 // Whatever it is told, a book keeps held + spent ≤ cap on every block, and
-// nothing lowers spent. A block's cap is locked at first and unlocks in steps.
+// only Void lowers spent. A block's cap is locked at first and unlocks in steps.
 // What a block has in use beyond its unlocked part is an advance. That is
 // derived and not stored, so refunding a hold undoes it and unlocking repays it.
 package budget

@@ -320,7 +320,7 @@ func (p Projects) move(portion Claim, how movement) {
 			}
 			r.projectSpent[i] += how.spent * portion.Cost
 			if r.isLoaded(i) { // it unlocks what it spends, so that others have as much as before
-				r.unlocked[i] = min(p.book.cap, r.unlocked[i]+how.spent*portion.Cost)
+				r.unlocked[i] = min(p.book.cap, r.unlocked[i]+max(0, how.spent)*portion.Cost)
 			}
 		}
 	}

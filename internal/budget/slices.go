@@ -145,6 +145,9 @@ func (b *Book) moveSliced(claim Claim, how movement) {
 	})
 	b.addSavings(claim.Days, max(0, how.used)*claim.Sliced.Cost)
 	b.count(tallySpent, claim, how.spent, func(days day.Range, rise privacy.Rho) { b.add(days, 0, -rise) })
+	if how.spent < 0 { // see Void
+		return
+	}
 	b.count(tally(claim.Analyst), claim, how.used, func(days day.Range, rise privacy.Rho) {
 		b.note(claim.Analyst, note{days: days, used: rise})
 	})

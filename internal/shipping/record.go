@@ -12,7 +12,7 @@ import (
 	"ration/internal/format"
 )
 
-// Format numbers the layout of a group's files in the vault. A record has format 1 unless its snapshot has a base.
+// Format numbers the layout of a group's files in the vault. A record has format 1 unless it has a summary, or its snapshot has a base.
 const Format = 2
 
 // ErrDamaged is matched by the error of a Get whose file is not what was written.
@@ -65,7 +65,7 @@ func Read(files Files, group Group) (Reading, error) {
 // replace swaps a record for the one that was read. After any error it reads the record again,
 // since the swap may have landed all the same.
 func (r Reading) replace(files Files, next *Record, nonce uint64) (Reading, error) {
-	if next.Format, next.Nonce = 1, nonce; next.Snapshot.GetBase() != 0 {
+	if next.Format, next.Nonce = 1, nonce; next.Snapshot.GetBase() != 0 || len(next.Summary) > 0 {
 		next.Format = Format
 	}
 	tag, err := files.Swap(r.Group.recordName(), r.tag, encode(next))

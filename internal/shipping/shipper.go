@@ -71,6 +71,7 @@ var defaultSizes = Sizes{Tail: 32 << 10, File: 4 << 20, Log: 32 << 20, Memory: 3
 type Config struct {
 	Group   Group
 	Machine Machine
+	Vetoer  Vetoer        // the machine, if it is one
 	Store   kv.Store      // the machine's
 	Export  func() Export // of Store
 	Env     Env
@@ -244,6 +245,7 @@ func (l *leader) turn(now time.Time) []byte {
 	if !l.calling {
 		l.callRecord()
 	}
+	l.consultOthers()
 	l.watchForOutage(sinceLastTurn)
 	l.Env.Report(l.status())
 	return l.nextNote()
@@ -261,7 +263,7 @@ func (l *leader) callRecord() {
 		if l.passed(retryPause, l.calledAt) {
 			l.read()
 		}
-	case l.known != nil && l.isDraftReady() && l.swapIfChanged():
+	case l.known != nil && l.hasHeeded() && l.isDraftReady() && l.swapIfChanged():
 	case l.passed(idleInterval, l.calledAt):
 		l.read()
 	}
@@ -344,6 +346,9 @@ func (l *leader) swapIfChanged() bool {
 		Epoch: l.history.Epoch, Serial: max(old.GetSerial(), l.history.Noted.GetSerial(), l.shipped.GetSerial()) + 1,
 		Head: l.history.Applied, Ceilings: ceilings, UnixMillis: l.now.UnixMilli(),
 		Snapshot: l.draft.snapshot, ChunkBytes: l.draft.chunkBytes, Sealed: l.draft.tail.start, Tail: entriesOf(l.draft.tail.links),
+	}
+	if l.Vetoer != nil {
+		next.Summary = l.Vetoer.Summary(ceilings)
 	}
 	var landed Reading
 	nonce, extent := l.Env.Random(), l.Machine.Extent()

@@ -108,7 +108,10 @@ type Record struct {
 	Claimant []byte `protobuf:"bytes,14,opt,name=claimant,proto3" json:"claimant,omitempty"`
 	Undo     *Undo  `protobuf:"bytes,15,opt,name=undo,proto3" json:"undo,omitempty"`
 	// The store of three, from 1, that the order and its claim do without. With 0 they need all.
-	WithoutStore  uint32 `protobuf:"varint,16,opt,name=without_store,json=withoutStore,proto3" json:"without_store,omitempty"`
+	WithoutStore uint32 `protobuf:"varint,16,opt,name=without_store,json=withoutStore,proto3" json:"without_store,omitempty"`
+	// What the group's machine tells other groups of its state at the head. Only with this may they add vetoes. See Vetoer.
+	Summary       []byte `protobuf:"bytes,30,opt,name=summary,proto3" json:"summary,omitempty"`
+	Vetoes        []byte `protobuf:"bytes,31,opt,name=vetoes,proto3" json:"vetoes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +256,20 @@ func (x *Record) GetWithoutStore() uint32 {
 		return x.WithoutStore
 	}
 	return 0
+}
+
+func (x *Record) GetSummary() []byte {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+func (x *Record) GetVetoes() []byte {
+	if x != nil {
+		return x.Vetoes
+	}
+	return nil
 }
 
 // Undo has what a refusal needs to take an order back.
@@ -871,7 +888,7 @@ var File_internal_shipping_shipping_proto protoreflect.FileDescriptor
 
 const file_internal_shipping_shipping_proto_rawDesc = "" +
 	"\n" +
-	" internal/shipping/shipping.proto\x12\x0fration.shipping\"\xbb\x04\n" +
+	" internal/shipping/shipping.proto\x12\x0fration.shipping\"\xed\x04\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x14\n" +
@@ -891,7 +908,9 @@ const file_internal_shipping_shipping_proto_rawDesc = "" +
 	"unixMillis\x12\x1a\n" +
 	"\bclaimant\x18\x0e \x01(\fR\bclaimant\x12)\n" +
 	"\x04undo\x18\x0f \x01(\v2\x15.ration.shipping.UndoR\x04undo\x12#\n" +
-	"\rwithout_store\x18\x10 \x01(\rR\fwithoutStore\"\x8f\x01\n" +
+	"\rwithout_store\x18\x10 \x01(\rR\fwithoutStore\x12\x18\n" +
+	"\asummary\x18\x1e \x01(\fR\asummary\x12\x16\n" +
+	"\x06vetoes\x18\x1f \x01(\fR\x06vetoes\"\x8f\x01\n" +
 	"\x04Undo\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x06R\x05order\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12-\n" +

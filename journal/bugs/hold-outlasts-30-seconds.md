@@ -6,7 +6,9 @@
 
 **Cause.** The other shards cannot tell whether the home charged the job. If it did, giving the hold back would overspend.
 
-**Open.** `test/known/cases/hold-outlasts-30-seconds.py` is expected to fail.
+**Fixed with a vault and no allowance,** which is the default, by [vetoes](../vetoes.md). `test/known/mended/hold-outlasts-30-seconds-with-a-vault.py`, `TestVetoSeeds` and the leader's `veto_test.go` show it.
+
+**Open otherwise.** `test/known/cases/hold-outlasts-30-seconds.py` has no vault, and is expected to fail. The proof below covers that. It also covers an allowance, under which a home answers without the vault, so that the two sides again share nothing.
 
 ## No protocol ends every hold in time
 

@@ -266,6 +266,12 @@ func (l *leader) conclude(a *attempt) {
 		l.endAttempt(a, state.Result{Status: pb.Status_STATUS_BEHIND})
 		return
 	}
+	if l.holdsFoldBack && a.obstacle == nil && a.slicesAcrossShards() {
+		a.block()
+		l.resolveAttempt(a, false)
+		l.endAttempt(a, state.Result{Status: pb.Status_STATUS_BEHIND})
+		return
+	}
 	if a.submitter == nil && a.obstacle == nil && l.hasNewWhole(a) {
 		a.block().Unchecked = true
 	}
@@ -334,6 +340,10 @@ func (l *leader) proposeDecision(a *attempt, pin *pb.Pin) {
 	}
 	if a.obstacle == nil && a.unreadable {
 		l.unreadable.set(a, false)
+	}
+	if a.slicesAcrossShards() {
+		l.slicedDecisions++
+		a.then(func() { l.slicedDecisions-- })
 	}
 	if a.submitter == nil {
 		l.decidingBytes += len(a.encoded)

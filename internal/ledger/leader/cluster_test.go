@@ -66,6 +66,7 @@ type member struct {
 	checked []*pb.Reply // from nodes, for its next turn
 	applied uint64
 	vault   testVault
+	entries [][]byte // that it has applied
 }
 
 func newCluster(t *testing.T, shards int, settings *budget.Settings) *cluster {

@@ -25,7 +25,9 @@ type testVault struct {
 }
 
 func (m *member) apply(entry []byte) {
-	m.applied++
+	if m.applied++; entry != nil {
+		m.entries = append(m.entries, entry)
+	}
 	m.machine.Apply(m.term, m.applied, entry)
 }
 

@@ -37,6 +37,7 @@ func (m *Machine) Shipped(index uint64, ceilings []byte) {
 			l.headMovedAt = l.now
 		}
 		m.spend.noteShipped(index)
+		l.inquiry = nil
 		l.head, l.vaultCeilings = max(l.head, index), ceilings
 		maps.DeleteFunc(l.endedAt, func(_ pb.Key, at uint64) bool { return at <= l.head })
 		maps.DeleteFunc(l.withheld, func(_ pb.AttemptID, outcome withheldOutcome) bool { return !l.recently(outcome.askedAt, withheldLife) })

@@ -41,6 +41,7 @@ type leader struct {
 	weighedAt         time.Time // when logCrowding last looked
 	isLoggingCrowding bool
 
+	heeding
 	proposals
 	mail
 	gate
@@ -98,6 +99,9 @@ func (l *leader) turn(now time.Time) []byte {
 	}
 	l.noteGap(now)
 	l.advanceClock(now)
+	if l.unheeded != nil {
+		return l.nextEntryOfVetoes()
+	}
 	l.followCatalog()
 	if l.Format() == state.FormatV1 {
 		return l.nextEntry() // the inbox waits for the entry that leaves that format
@@ -218,6 +222,8 @@ func (l *leader) handle(from caller, request *pb.Request) {
 		l.inquire(from, request.Inquire)
 	case *pb.Request_Fence:
 		l.fenceFor(from, request.Fence)
+	case *pb.Request_ListRefunds:
+		l.listRefunds(from, request.ListRefunds.List)
 	case *pb.Request_Read:
 		l.read(from, request.Read)
 	case *pb.Request_Charges:
@@ -256,6 +262,9 @@ func (l *leader) followCatalog() {
 	}
 	if l.Attached() && configure.Allowance == nil {
 		return // a rollback has lost the vault, whose own catalog a restore will bring back
+	}
+	if l.holdsFoldBack = l.wouldFoldVoidable(configure); l.holdsFoldBack {
+		return
 	}
 	l.configuring = configure
 	l.propose(&pb.Command{Kind: &pb.Command_Configure{Configure: configure}}, func(state.Result) {

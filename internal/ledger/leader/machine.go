@@ -89,7 +89,9 @@ func (m *Machine) Apply(term, index uint64, data []byte) {
 	switch {
 	case len(data) == 0:
 	case m.leader != nil && m.leader.leadTerm == term:
-		m.leader.applyOwn(data)
+		if m.leader.applyOwn(data); m.leader.mustStartAfresh {
+			m.leadAfresh()
+		}
 	default:
 		m.Follow()
 		m.shard.Apply(term, pb.DecodeEntry(data), func(int, state.Result) {})

@@ -27,12 +27,12 @@ func searchStateOf(d *state.Dataset) searchState {
 func (l *leader) checkOriginal(a *attempt, original pb.Key) {
 	paid := l.Record(original)
 	// A job that may only reuse cannot wait, so a node's no refuses it.
-	mayComeBack := paid.Draw.AnswerSha256 != nil && !a.given.GetVerdict().Final()
+	mayComeBack := paid.Draw.GetAnswerSha256() != nil && !a.given.GetVerdict().Final()
 	conclude := func(readable, heard bool) {
 		if !heard || !readable && mayComeBack {
 			a.block().Unchecked = true
 		}
-		if heard && paid.Draw.AnswerSha256 != nil {
+		if heard && paid.Draw.GetAnswerSha256() != nil {
 			l.unreadable.set(a, !readable)
 		}
 		if readable {
@@ -43,7 +43,7 @@ func (l *leader) checkOriginal(a *attempt, original pb.Key) {
 		l.takeHolds(a)
 		l.heard(a)
 	}
-	if paid.Draw.AnswerSha256 == nil {
+	if paid.Draw.GetAnswerSha256() == nil {
 		conclude(paid.State == pb.State_STATE_ANSWERED, true)
 		return
 	}

@@ -32,6 +32,8 @@ type recovery struct {
 	// inDoubt has the holds whose home has not answered, as of the last tick.
 	inDoubt       []*pb.Hold
 	proposedHolds map[pb.AttemptID]bool
+	// consultations has, by home, the last of its record in the vault.
+	consultations map[uint32]*consultation
 }
 
 type chase struct {
@@ -42,7 +44,7 @@ type chase struct {
 }
 
 func newRecovery(s *state.Shard) (r recovery) {
-	r.proposedHolds = map[pb.AttemptID]bool{}
+	r.proposedHolds, r.consultations = map[pb.AttemptID]bool{}, map[uint32]*consultation{}
 	for _, hold := range s.OpenHolds() {
 		r.chased = append(r.chased, &chase{hold: hold})
 	}
@@ -58,6 +60,13 @@ func (rc *recovery) learnOutcome(resolve *pb.Resolve, urgent bool) {
 		rc.proposals.propose(command, nil)
 	} else {
 		rc.proposals.proposeLazily(command, nil)
+	}
+}
+
+// endHold does nothing for an unknown outcome, or a hold that has ended.
+func (rc *recovery) endHold(attempt *pb.Attempt, outcome pb.Outcome) {
+	if outcome != pb.Outcome_OUTCOME_UNKNOWN && rc.Hold(attempt.ID()) != nil {
+		rc.learnOutcome(&pb.Resolve{Attempt: attempt, Committed: outcome == pb.Outcome_OUTCOME_COMMITTED}, true)
 	}
 }
 
@@ -87,7 +96,7 @@ func (rc *recovery) chaseHolds() {
 }
 
 // askAbout asks a hold's home for the outcome and, failing that, the job's
-// other shards. If all of them hold it too, only the home can end the doubt.
+// other shards. If all of them hold it too, only the home or its record in the vault can end the doubt.
 func (rc *recovery) askAbout(c *chase) {
 	if c.asking {
 		return
@@ -95,11 +104,7 @@ func (rc *recovery) askAbout(c *chase) {
 	c.asking = true
 	attempt, home := c.hold.Attempt, int(c.hold.Attempt.Home)
 	done := func() { c.asking, c.askAt = false, rc.now.Add(overdueAfter) }
-	learn := func(_ int, reply *pb.Reply) {
-		if outcome := reply.GetOutcome(); outcome != pb.Outcome_OUTCOME_UNKNOWN && rc.isOpen(c) {
-			rc.learnOutcome(&pb.Resolve{Attempt: attempt, Committed: outcome == pb.Outcome_OUTCOME_COMMITTED}, true)
-		}
-	}
+	learn := func(_ int, reply *pb.Reply) { rc.endHold(attempt, reply.GetOutcome()) }
 	rc.mail.call(home, &pb.Request{Kind: &pb.Request_Inquire{Inquire: attempt}}, func(reply *pb.Reply) {
 		learn(home, reply)
 		c.inDoubt = reply == nil

@@ -26,6 +26,7 @@ type disaster struct {
 	// lost, which ends the run. RunWithLostSite has the restore for that.
 	allRolledBack, siteLost bool
 	lossless                *lossless // nil unless the restores must be
+	heads                   []quotedHead
 }
 
 func (w *world) disaster(strike func(*disaster)) {

@@ -6,7 +6,6 @@ import (
 
 	"ration/internal/cluster/replica/core"
 	"ration/internal/kv"
-	"ration/internal/shipping"
 )
 
 // machine is a ledger replica that shows the model all that it applies.
@@ -40,7 +39,7 @@ func (p *process) newMachine(group core.GroupID, store kv.Store) core.Machine {
 	if p.vault == nil {
 		return m
 	}
-	return core.Ship(m, m.Machine.(shipping.Gated), store.(core.Store), group, shippingEnv{p, group}, p.vault.sizes)
+	return core.Ship(m, gated{m.Machine.(gatedVetoer), p.model}, store.(core.Store), group, shippingEnv{p, group}, p.vault.sizes)
 }
 
 func (m *machine) Apply(term, index uint64, data []byte) {

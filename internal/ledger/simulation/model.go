@@ -95,6 +95,7 @@ func (m *model) applied(node core.NodeID, shard int, term, index uint64, data []
 			nonce := string(command.GetDecide().GetNonce())
 			m.disaster.boundSettings[nonce] = cmp.Or(m.disaster.boundSettings[nonce], m.boundSettings)
 			m.noteStoredInDisaster(command.GetStored())
+			m.noteHeeded(command.GetHeed())
 		}
 		return
 	}

@@ -242,6 +242,9 @@ func (m *model) originalOf(j *job, record *pb.Record) *job {
 // replied is promise 3. It sees what the ledger's client makes of each reply about a job.
 func (m *model) replied(q question, stored *client.Job, err error) {
 	unknown := errors.Is(err, client.ErrUnknownJob)
+	if m.disaster != nil && err == nil && stored.Head.Charges > 0 && stored.Draw != nil && !stored.Draw.Elsewhere() {
+		m.disaster.heads = append(m.disaster.heads, quotedHead{m.jobOf(stored.Text), stored.Head})
+	}
 	switch {
 	case m.fork == nil && errors.Is(err, client.ErrNoRoom) && q.logged:
 		failf("purchase %s is said not to fit after it was charged", q.about.text)

@@ -263,6 +263,17 @@ var plantedProjectBugs = map[string][]patch{
 	"a removed member spends":                            {{"budget/reserves.go", " && slices.Contains(project.Members, uint32(portion.Analyst))", ""}},
 }
 
+// plantedVetoBugs show only in runs in which a home stays silent.
+var plantedVetoBugs = map[string][]patch{
+	"no holder vetoes":                   {{"ledger/leader/veto.go", "vetoAfter = 15 * time.Second", "vetoAfter = time.Hour"}},
+	"a home ships without heeding":       {{"shipping/shipper.go", " && l.hasHeeded()", ""}},
+	"a home keeps its memory after that": {{"ledger/leader/machine.go", "m.leadAfresh()", "m.leader.unheeded, m.leader.mustStartAfresh = nil, false"}},
+	"a lost record is simply replaced":   {{"ledger/leader/heed.go", "isLost && l.MayBeVetoed()", "false"}},
+	"a void charge stays spent":          {{"ledger/state/veto.go", "d.book.Void(claim)", ""}},
+	"later charges keep their heads":     {{"ledger/state/veto.go", "s.unfinished.move(job, d.charges.head())", ""}},
+	"a load folds a voidable slice":      {{"ledger/leader/heed.go", "if !l.MayBeVetoed() || configure.Fork", "if true || configure.Fork"}},
+}
+
 // overlayFor writes the patched files, and returns the path of an overlay with them.
 func overlayFor(t *testing.T, patches []patch) string {
 	folder, replacements := t.TempDir(), map[string]string{}
@@ -309,6 +320,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	maps.Copy(bugs, plantedAimedBugs)
 	maps.Copy(bugs, plantedCheckBugs)
 	maps.Copy(bugs, plantedPaymentBugs)
+	maps.Copy(bugs, plantedVetoBugs)
 	for name, bug := range bugs {
 		t.Run(name, func(t *testing.T) {
 			overlay := overlayFor(t, bug)
@@ -324,6 +336,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				run = "-run=^TestVaultSeeds$"
 			case plantedAimedBugs[name] != nil:
 				run = "-run=^TestAimedSeeds$"
+			case plantedVetoBugs[name] != nil:
+				run = "-run=^TestVetoSeeds$"
 			case plantedCheckBugs[name] != nil:
 				run = "-run=^TestCheckedSeeds$"
 			case plantedPaymentBugs[name] != nil:
@@ -340,7 +354,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				run = "-run=^TestSlicedSeeds$"
 			}
 			arguments := []string{"test", "-overlay", overlay, "-vet=off", "-timeout=0",
-				run, ".", "-seeds=20000", "-vault-seeds=2000", "-sliced-seeds=2000", "-wide-seeds=2000", "-project-seeds=2000", "-site-seeds=2000", "-aimed-seeds=20000", "-checked-seeds=2000", "-payment-seeds=2000", "-upkeep-seeds=2000"}
+				run, ".", "-seeds=20000", "-vault-seeds=2000", "-sliced-seeds=2000", "-wide-seeds=2000", "-project-seeds=2000", "-site-seeds=2000", "-aimed-seeds=20000", "-checked-seeds=2000", "-payment-seeds=2000", "-upkeep-seeds=2000", "-veto-seeds=2000"}
 			output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 			found := violationLine.Find(output)
 			if found == nil {

@@ -131,6 +131,7 @@ type shape struct {
 	sharePercent  int64           // see RunWithWideCharges
 	resizes       bool            // see RunWithResizes, in which replicas changes
 	losesSite     bool            // see RunWithLostSite
+	apart         bool            // see RunWithVetoes, in which shards share no node and there is no allowance
 	checksWaiting bool            // see RunWithChecks
 	sharing       *budget.Sharing // see RunWithSharedTables
 }
@@ -147,6 +148,10 @@ func (w *world) found() {
 	}
 	w.logFileBytes, w.reckless = pick[int64](w.random, 1<<10, 4<<10, 16<<10), w.chance(0.1)
 	w.firstNodes = w.replicas + pick(w.random, 0, 1, 2, 3)
+	if w.apart {
+		w.shards, w.replicas, w.reckless = pick(w.random, 2, 2, 3), 3, false
+		w.firstNodes = w.shards * w.replicas
+	}
 	first := &site{}
 	for i := range w.firstNodes + pick(w.random, 0, 0, 1, 2) {
 		w.addMachine(first).spare = i >= w.firstNodes
@@ -155,7 +160,9 @@ func (w *world) found() {
 	w.spared = pick(w.random, w.nodes[:w.firstNodes]...)
 	w.placement = core.Placement{}
 	for shard := range w.shards {
-		w.placement[groupOf(shard)] = w.drawPlacement()
+		if w.placement[groupOf(shard)] = w.drawPlacement(); w.apart {
+			w.placement[groupOf(shard)] = w.nodeIDs()[shard*w.replicas:][:w.replicas]
+		}
 	}
 	w.founding = w.placement
 	w.network = newNetwork(len(w.nodes))

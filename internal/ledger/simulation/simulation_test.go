@@ -31,6 +31,7 @@ var (
 	projectSeedCount = flag.Uint64("project-seeds", 24, "how many seeds to run with projects")
 	resizeSeedCount  = flag.Uint64("resize-seeds", 12, "how many seeds to run in which the number of replicas changes")
 	upkeepSeedCount  = flag.Uint64("upkeep-seeds", 16, "how many seeds to run with erasures, and with answers that outlive them")
+	vetoSeedCount    = flag.Uint64("veto-seeds", 24, "how many seeds to run in which a home stays silent, and holds end through the vault")
 	failures         = flag.Int("failures", 1, "how many seeds may fail before the run stops")
 	traced           = flag.Bool("events", false, "print what happens; for one seed") // go test keeps -trace for itself
 )
@@ -85,6 +86,8 @@ func TestPaymentSeeds(t *testing.T) { runSeeds(t, RunWithPayment, *paymentSeedCo
 func TestProjectSeeds(t *testing.T) { runSeeds(t, RunWithProjects, *projectSeedCount) }
 
 func TestResizeSeeds(t *testing.T) { runSeeds(t, RunWithResizes, *resizeSeedCount) }
+
+func TestVetoSeeds(t *testing.T) { runSeeds(t, RunWithVetoes, *vetoSeedCount) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Report, count uint64) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))

@@ -17,13 +17,17 @@ import (
 func RunWithThreeStores(seed uint64, trace io.Writer) Report {
 	return play(seed, trace, func(w *world) {
 		w.vault = w.drawVault()
-		w.vault.three = &threeStores{world: w, down: noStore, lost: noStore, memories: map[*node]map[string]*registerMemory{}}
-		for store := range w.vault.three.cells {
-			w.vault.three.cells[store] = map[string]string{}
-		}
-		w.vault.three.strikeLater()
+		w.useThreeStores()
 		w.withDrawnVault()
 	})
+}
+
+func (w *world) useThreeStores() {
+	w.vault.three = &threeStores{world: w, down: noStore, lost: noStore, memories: map[*node]map[string]*registerMemory{}}
+	for store := range w.vault.three.cells {
+		w.vault.three.cells[store] = map[string]string{}
+	}
+	w.vault.three.strikeLater()
 }
 
 // threeStores has the records. The other files stay in the vault, since they never change.

@@ -59,6 +59,9 @@ func (m *nemesis) forAWhile(inForce *int) {
 }
 
 func (w *world) drawAllowance() catalog.Allowance {
+	if w.apart {
+		return catalog.NoAllowance
+	}
 	return pick(w.random, catalog.NoAllowance, catalog.NoAllowance, catalog.NoAllowance, catalog.Allowance{},
 		catalog.Allowance{Limited: true, PartsPerMillion: 30_000}, catalog.Allowance{Limited: true, PartsPerMillion: 150_000})
 }

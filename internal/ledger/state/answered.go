@@ -30,7 +30,9 @@ func (s *Shard) finalRecords(from *pb.RecordCursor, use func(*pb.Record)) (next 
 	isEnough := func() bool { return items >= recordsPerStep || size >= oldBytesPerPage }
 	read := func(key, value []byte) {
 		if items, size = items+1, size+len(value); key[0] == prefixRecord {
-			use(pb.Decode[pb.Record](value))
+			if record := pb.Decode[pb.Record](value); record.Original == nil || !s.records.wasReopened(key, value) {
+				use(record)
+			}
 		}
 	}
 	if !bytes.Equal(from.OldKey, pastRecordKeys) {
@@ -43,8 +45,8 @@ func (s *Shard) finalRecords(from *pb.RecordCursor, use func(*pb.Record)) (next 
 				next.OldKey = slices.Clone(key)
 				return next, true
 			}
-			// A job that stays unfinished is stored here too, until it moves to the archive.
-			if s.unfinished.byKey[pb.Decode[pb.Record](value).Job.Key()] == nil {
+			// A job that stays unfinished is stored here too, until it moves to the archive. One that was reopened is in both.
+			if job := pb.Decode[pb.Record](value).Job; s.unfinished.byKey[job.Key()] == nil && !job.IsReopened {
 				read(key, value)
 			}
 		}

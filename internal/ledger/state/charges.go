@@ -18,7 +18,7 @@ func (c *common) chargeOf(claim *pb.Claim, onBase bool, attempt *pb.Attempt, id 
 	}
 }
 
-// chargeLog only grows. Receipts quote its head, so an analyst's receipt
+// chargeLog only grows, once the vault has it. Receipts quote its head, so an analyst's receipt
 // commits the shard to every charge before theirs.
 type chargeLog struct {
 	store   kv.Store
@@ -54,6 +54,35 @@ func (c *chargeLog) append(charge ledger.Charge) {
 		c.store.Set(c.key(page), c.tail)
 		c.tail = make([]byte, 0, len(c.tail))
 	}
+}
+
+// backward yields the charges with their places, counted from 1, newest first. Each has its mark, if it has one.
+func (c *chargeLog) backward(yield func(uint64, ledger.Charge) bool) {
+	for page := (c.length + ledger.ChargesPerPage - 1) / ledger.ChargesPerPage; page > 0; {
+		page--
+		marks := c.marksOf(page)
+		for i, charge := range slices.Backward(MustDecodeCharges(slices.Clone(c.pages(page, 1)[0]))) {
+			if mark := marks[i*ledger.MarkBytes:][:ledger.MarkBytes]; [ledger.MarkBytes]byte(mark) != [ledger.MarkBytes]byte{} {
+				charge.Mark = mark
+			}
+			if !yield(page*ledger.ChargesPerPage+uint64(i)+1, charge) {
+				return
+			}
+		}
+	}
+}
+
+// cutAfter drops the charges after a place that has this chain. None of them may have a mark.
+func (c *chargeLog) cutAfter(place uint64, chain [sha256.Size]byte) {
+	page := place / ledger.ChargesPerPage
+	var tail []byte
+	for _, charge := range MustDecodeCharges(c.pages(page, 1)[0])[:place%ledger.ChargesPerPage] {
+		tail = charge.Append(tail)
+	}
+	for ; page <= c.tailPage(); page++ {
+		c.store.Delete(c.key(page))
+	}
+	c.length, c.chain, c.tail, c.changed = place, chain, tail, len(tail) > 0
 }
 
 func (c *chargeLog) savepoint() {

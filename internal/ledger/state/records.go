@@ -1,6 +1,9 @@
 package state
 
 import (
+	"bytes"
+	"slices"
+
 	"ration/internal/kv"
 	"ration/internal/kv/archive"
 	"ration/internal/ledger/internal/pb"
@@ -43,8 +46,17 @@ func (r *records) set(job pb.Key, encoded []byte) { r.store.Set(r.keyOf(job, pre
 // unset undoes set.
 func (r *records) unset(job pb.Key) { r.store.Delete(r.keyOf(job, prefixRecord)) }
 
-// setFinal is for a Record that will never change. Any earlier one must be unset.
+// setFinal is for a Record that will never change, unless a veto reopens it. Any earlier one must be unset.
 func (r *records) setFinal(record *pb.Record) {
 	r.value = record.Append(r.value[:0])
 	r.archive.Add(r.keyOf(record.Job.Key(), prefixRecord), r.value)
+	if record.Job.IsReopened { // the archive gives a key's first value
+		r.set(record.Job.Key(), slices.Clone(r.value))
+	}
+}
+
+// wasReopened reports whether an archived Record is no longer its job's.
+func (r *records) wasReopened(key, archived []byte) bool {
+	stored := r.store.Get(key)
+	return stored != nil && !bytes.Equal(stored, archived)
 }

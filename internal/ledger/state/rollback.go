@@ -161,7 +161,7 @@ func (s *Shard) recoverCharge(dataset uint32, charge ledger.Charge, record *pb.R
 	if atHome {
 		s.oweCharge(dataset, charge)
 	} else {
-		s.outcomes.overrule(attempt)
+		s.outcomes.overrule(attempt, pb.Outcome_OUTCOME_COMMITTED)
 	}
 	if record != nil {
 		s.recoverRecord(record, d.charges.length)

@@ -95,7 +95,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 	s := &Shard{
 		common:      common{index: index, shards: shards, store: store, format: FormatV1},
 		catalogCopy: catalogCopy{revocations: openRevocations(store), datasets: map[uint32]*Dataset{}},
-		outcomes:    newOutcomes(store),
+		outcomes:    newOutcomes(store, uint32(index)),
 		jobTable:    jobTable{waiting: openWaitingJobs(store), records: openRecords(store, random)},
 		reuseIndex:  reuseIndex{offers: offers{}},
 		idIndex:     idIndex{unlisted: map[int]int{}},
@@ -248,6 +248,8 @@ func (s *Shard) applyCommand(command *pb.Command) (r Result) {
 		s.resolve(command.Resolve.Attempt.ID(), command.Resolve.Committed)
 	case *pb.Command_Fence:
 		r.Outcome = s.fence(command.Fence.ID())
+	case *pb.Command_Heed:
+		s.heed(command.Heed)
 	case *pb.Command_List:
 		r.Status = s.list(command.List)
 	case *pb.Command_Listed:

@@ -91,13 +91,35 @@ func (u *unfinishedJobs) recordOf(job *UnfinishedJob) []byte {
 // endUnfinished stores a job's record without its seed, and forgets the job.
 func (s *Shard) endUnfinished(job *UnfinishedJob, record *pb.Record) {
 	record.Draw.Seed = nil
-	if job.record == nil {
-		s.records.unset(job.Key())
-		s.store.Delete(storageKey(job.Key(), prefixUnfinished))
-	}
+	s.unfinished.remove(job)
 	s.setFinal(record)
+}
+
+// remove forgets a job and its record.
+func (u *unfinishedJobs) remove(job *UnfinishedJob) {
+	if job.record == nil {
+		u.records.unset(job.Key())
+		u.records.store.Delete(storageKey(job.Key(), prefixUnfinished))
+	}
 	job.record, job.finished = nil, true
-	delete(s.unfinished.byKey, job.Key())
+	delete(u.byKey, job.Key())
+}
+
+// move notes that a job's charge now ends another head of the charge log.
+func (u *unfinishedJobs) move(job *UnfinishedJob, head *pb.Head) {
+	record := pb.Decode[pb.Record](u.recordOf(job))
+	record.Head, job.Place = head, head.Charges
+	isStored := job.record == nil
+	if job.record = record.Append(nil); isStored {
+		u.storeAlone(job)
+	}
+}
+
+// storeAlone gives a job keys of its own.
+func (u *unfinishedJobs) storeAlone(job *UnfinishedJob) {
+	u.records.set(job.Key(), job.record)
+	u.records.store.Set(storageKey(job.Key(), prefixUnfinished), pb.Encode(job.Message()))
+	job.record = nil
 }
 
 // markStored trades a job's seed for its answer's key. The first word stands.
@@ -141,9 +163,7 @@ func (u *unfinishedJobs) savepoint() {
 	store, young := u.records.store, &pb.YoungJobs{}
 	for _, job := range u.young {
 		if !job.finished {
-			u.records.set(job.Key(), job.record)
-			store.Set(storageKey(job.Key(), prefixUnfinished), pb.Encode(job.Message()))
-			job.record = nil
+			u.storeAlone(job)
 		}
 	}
 	hadYoung := len(u.young) > 0

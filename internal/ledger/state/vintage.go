@@ -39,10 +39,10 @@ func (v vintage) versionOf(original *pb.Original) uint64 {
 	return cmp.Or(original.DataVersion, v.filed)
 }
 
-// inUse returns those of the question's draws that no erasure has ended. One of a later version than now is from a lost history.
+// inUse returns those of the question's draws that no erasure or veto has ended. One of a later version than now is from a lost history.
 func (v vintage) inUse(originals []*pb.Original) []*pb.Original {
 	return slices.DeleteFunc(originals, func(original *pb.Original) bool {
-		return v.versionOf(original) < v.oldest || v.versionOf(original) > v.now
+		return original.IsVoid || v.versionOf(original) < v.oldest || v.versionOf(original) > v.now
 	})
 }
 

@@ -13,8 +13,9 @@ func Ship(machine Machine, gated shipping.Gated, store Store, group GroupID, env
 		Machine
 		shipping.Gated
 	}{machine, gated}
+	vetoer, _ := gated.(shipping.Vetoer)
 	return shipped{machine, shipping.New(shipping.Config{
-		Group: shipping.Group(group.Base()), Machine: both, Store: store, Env: env, Sizes: sizes,
+		Group: shipping.Group(group.Base()), Machine: both, Vetoer: vetoer, Store: store, Env: env, Sizes: sizes,
 		Export: func() shipping.Export { return store.Export() },
 	})}
 }

@@ -384,6 +384,7 @@ type Request struct {
 	//	*Request_Round
 	//	*Request_Inquire
 	//	*Request_Fence
+	//	*Request_ListRefunds
 	//	*Request_Read
 	//	*Request_Charges
 	//	*Request_Usage
@@ -663,6 +664,15 @@ func (x *Request) GetFence() *Attempt {
 	return nil
 }
 
+func (x *Request) GetListRefunds() *Vetoes {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_ListRefunds); ok {
+			return x.ListRefunds
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetRead() *Read {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_Read); ok {
@@ -845,6 +855,11 @@ type Request_Fence struct {
 	Fence *Attempt `protobuf:"bytes,12,opt,name=fence,proto3,oneof"`
 }
 
+type Request_ListRefunds struct {
+	// From a home whose record is lost: which of these has the shard refunded? It waits for release 7.
+	ListRefunds *Vetoes `protobuf:"bytes,230,opt,name=list_refunds,json=listRefunds,proto3,oneof"`
+}
+
 type Request_Read struct {
 	// Balances and audits.
 	Read *Read `protobuf:"bytes,13,opt,name=read,proto3,oneof"`
@@ -925,6 +940,8 @@ func (*Request_Round) isRequest_Kind() {}
 func (*Request_Inquire) isRequest_Kind() {}
 
 func (*Request_Fence) isRequest_Kind() {}
+
+func (*Request_ListRefunds) isRequest_Kind() {}
 
 func (*Request_Read) isRequest_Kind() {}
 
@@ -2291,7 +2308,9 @@ type Reply struct {
 	// To a watch: the job is charged now if its watcher accepts the invitation with this number.
 	Invitation uint64 `protobuf:"varint,160,opt,name=invitation,proto3" json:"invitation,omitempty"`
 	// The IDs of the dataset's projects whose reserves the shard has.
-	Projects      []uint64 `protobuf:"varint,120,rep,packed,name=projects,proto3" json:"projects,omitempty"`
+	Projects []uint64 `protobuf:"varint,120,rep,packed,name=projects,proto3" json:"projects,omitempty"`
+	// To list_refunds.
+	Refunds       []*Veto `protobuf:"bytes,230,rep,name=refunds,proto3" json:"refunds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2560,6 +2579,13 @@ func (x *Reply) GetInvitation() uint64 {
 func (x *Reply) GetProjects() []uint64 {
 	if x != nil {
 		return x.Projects
+	}
+	return nil
+}
+
+func (x *Reply) GetRefunds() []*Veto {
+	if x != nil {
+		return x.Refunds
 	}
 	return nil
 }
@@ -3025,7 +3051,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\fR\brequests\x12.\n" +
 	"\areplies\x18\x03 \x03(\v2\x14.ration.ledger.ReplyR\arepliesB\b\n" +
-	"\x06_shard\"\xc3\f\n" +
+	"\x06_shard\"\x80\r\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06bearer\x18\x13 \x01(\v2\x15.ration.ledger.BearerR\x06bearer\x12\x1f\n" +
@@ -3054,7 +3080,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05learn\x18\x1d \x01(\fH\x00R\x05learn\x12,\n" +
 	"\x05round\x18\x1a \x01(\v2\x14.ration.ledger.RoundH\x00R\x05round\x122\n" +
 	"\ainquire\x18\v \x01(\v2\x16.ration.ledger.AttemptH\x00R\ainquire\x12.\n" +
-	"\x05fence\x18\f \x01(\v2\x16.ration.ledger.AttemptH\x00R\x05fence\x12)\n" +
+	"\x05fence\x18\f \x01(\v2\x16.ration.ledger.AttemptH\x00R\x05fence\x12;\n" +
+	"\flist_refunds\x18\xe6\x01 \x01(\v2\x15.ration.ledger.VetoesH\x00R\vlistRefunds\x12)\n" +
 	"\x04read\x18\r \x01(\v2\x13.ration.ledger.ReadH\x00R\x04read\x126\n" +
 	"\acharges\x18\x0e \x01(\v2\x1a.ration.ledger.ReadChargesH\x00R\acharges\x120\n" +
 	"\x05usage\x18\x1b \x01(\v2\x18.ration.ledger.ReadUsageH\x00R\x05usage\x123\n" +
@@ -3187,8 +3214,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12\x12\n" +
 	"\x04uses\x18\x04 \x01(\bR\x04uses\x12!\n" +
 	"\fwaiting_from\x18\x05 \x01(\x04R\vwaitingFrom\x12%\n" +
-	"\x0eskipped_millis\x18\x06 \x01(\x03R\rskippedMillis\"\xf4\n" +
-	"\n" +
+	"\x0eskipped_millis\x18\x06 \x01(\x03R\rskippedMillis\"\xa4\v\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.ration.ledger.StatusR\x06status\x12\x16\n" +
@@ -3226,7 +3252,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\n" +
 	"invitation\x18\xa0\x01 \x01(\x04R\n" +
 	"invitation\x12\x1a\n" +
-	"\bprojects\x18x \x03(\x04R\bprojects\"]\n" +
+	"\bprojects\x18x \x03(\x04R\bprojects\x12.\n" +
+	"\arefunds\x18\xe6\x01 \x03(\v2\x13.ration.ledger.VetoR\arefunds\"]\n" +
 	"\x10ReadAnsweredJobs\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12/\n" +
 	"\x04from\x18\x02 \x01(\v2\x1b.ration.ledger.RecordCursorR\x04from\"\x83\x01\n" +
@@ -3316,23 +3343,25 @@ var file_internal_ledger_internal_pb_message_proto_goTypes = []any{
 	(*JobKey)(nil),              // 32: ration.ledger.JobKey
 	(*Draw)(nil),                // 33: ration.ledger.Draw
 	(*Attempt)(nil),             // 34: ration.ledger.Attempt
-	(*Unlock)(nil),              // 35: ration.ledger.Unlock
-	(*Recover)(nil),             // 36: ration.ledger.Recover
-	(*Claim)(nil),               // 37: ration.ledger.Claim
-	(*Listing)(nil),             // 38: ration.ledger.Listing
-	(*Resolve)(nil),             // 39: ration.ledger.Resolve
-	(*budget.Verdict)(nil),      // 40: ration.budget.Verdict
-	(*Job)(nil),                 // 41: ration.ledger.Job
-	(*budget.Outline)(nil),      // 42: ration.budget.Outline
-	(*Obstacle)(nil),            // 43: ration.ledger.Obstacle
-	(*budget.Snapshot)(nil),     // 44: ration.budget.Snapshot
-	(*Hold)(nil),                // 45: ration.ledger.Hold
-	(*Head)(nil),                // 46: ration.ledger.Head
-	(*Waiter)(nil),              // 47: ration.ledger.Waiter
-	(*scheduler.Report)(nil),    // 48: ration.scheduler.Report
-	(*SharedUse)(nil),           // 49: ration.ledger.SharedUse
-	(*Unfinished)(nil),          // 50: ration.ledger.Unfinished
-	(*Scales)(nil),              // 51: ration.ledger.Scales
+	(*Vetoes)(nil),              // 35: ration.ledger.Vetoes
+	(*Unlock)(nil),              // 36: ration.ledger.Unlock
+	(*Recover)(nil),             // 37: ration.ledger.Recover
+	(*Claim)(nil),               // 38: ration.ledger.Claim
+	(*Listing)(nil),             // 39: ration.ledger.Listing
+	(*Resolve)(nil),             // 40: ration.ledger.Resolve
+	(*budget.Verdict)(nil),      // 41: ration.budget.Verdict
+	(*Job)(nil),                 // 42: ration.ledger.Job
+	(*budget.Outline)(nil),      // 43: ration.budget.Outline
+	(*Obstacle)(nil),            // 44: ration.ledger.Obstacle
+	(*budget.Snapshot)(nil),     // 45: ration.budget.Snapshot
+	(*Hold)(nil),                // 46: ration.ledger.Hold
+	(*Head)(nil),                // 47: ration.ledger.Head
+	(*Waiter)(nil),              // 48: ration.ledger.Waiter
+	(*scheduler.Report)(nil),    // 49: ration.scheduler.Report
+	(*SharedUse)(nil),           // 50: ration.ledger.SharedUse
+	(*Unfinished)(nil),          // 51: ration.ledger.Unfinished
+	(*Scales)(nil),              // 52: ration.ledger.Scales
+	(*Veto)(nil),                // 53: ration.ledger.Veto
 }
 var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	5,  // 0: ration.ledger.Message.requests:type_name -> ration.ledger.Request
@@ -3353,57 +3382,59 @@ var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	9,  // 15: ration.ledger.Request.round:type_name -> ration.ledger.Round
 	34, // 16: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
 	34, // 17: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
-	12, // 18: ration.ledger.Request.read:type_name -> ration.ledger.Read
-	19, // 19: ration.ledger.Request.charges:type_name -> ration.ledger.ReadCharges
-	15, // 20: ration.ledger.Request.usage:type_name -> ration.ledger.ReadUsage
-	17, // 21: ration.ledger.Request.makeup:type_name -> ration.ledger.ReadMakeup
-	22, // 22: ration.ledger.Request.shared:type_name -> ration.ledger.ReadShared
-	20, // 23: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
-	35, // 24: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
-	21, // 25: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
-	36, // 26: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
-	37, // 27: ration.ledger.Page.waiting:type_name -> ration.ledger.Claim
-	11, // 28: ration.ledger.Round.reserves:type_name -> ration.ledger.Reserve
-	38, // 29: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
-	39, // 30: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
-	40, // 31: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
-	34, // 32: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
-	37, // 33: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
-	0,  // 34: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
-	41, // 35: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
-	13, // 36: ration.ledger.Read.answers:type_name -> ration.ledger.ReadAnswers
-	24, // 37: ration.ledger.Read.answered_jobs:type_name -> ration.ledger.ReadAnsweredJobs
-	42, // 38: ration.ledger.Read.columns:type_name -> ration.budget.Outline
-	28, // 39: ration.ledger.ListedAnswers.tallies:type_name -> ration.ledger.ListedAnswers.Tally
-	29, // 40: ration.ledger.Makeup.levels:type_name -> ration.ledger.Makeup.Level
-	30, // 41: ration.ledger.Makeup.peaks:type_name -> ration.ledger.Makeup.Peak
-	1,  // 42: ration.ledger.Reply.status:type_name -> ration.ledger.Status
-	43, // 43: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
-	38, // 44: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
-	2,  // 45: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
-	44, // 46: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
-	45, // 47: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
-	46, // 48: ration.ledger.Reply.head:type_name -> ration.ledger.Head
-	47, // 49: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
-	48, // 50: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
-	10, // 51: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
-	16, // 52: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
-	18, // 53: ration.ledger.Reply.makeup:type_name -> ration.ledger.Makeup
-	49, // 54: ration.ledger.Reply.shared_uses:type_name -> ration.ledger.SharedUse
-	50, // 55: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
-	33, // 56: ration.ledger.Reply.reusable:type_name -> ration.ledger.Draw
-	51, // 57: ration.ledger.Reply.coarser:type_name -> ration.ledger.Scales
-	51, // 58: ration.ledger.Reply.coarser_wholes:type_name -> ration.ledger.Scales
-	14, // 59: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
-	25, // 60: ration.ledger.Reply.answered_jobs:type_name -> ration.ledger.AnsweredJobs
-	27, // 61: ration.ledger.ReadAnsweredJobs.from:type_name -> ration.ledger.RecordCursor
-	26, // 62: ration.ledger.AnsweredJobs.jobs:type_name -> ration.ledger.AnsweredJob
-	27, // 63: ration.ledger.AnsweredJobs.next:type_name -> ration.ledger.RecordCursor
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	35, // 18: ration.ledger.Request.list_refunds:type_name -> ration.ledger.Vetoes
+	12, // 19: ration.ledger.Request.read:type_name -> ration.ledger.Read
+	19, // 20: ration.ledger.Request.charges:type_name -> ration.ledger.ReadCharges
+	15, // 21: ration.ledger.Request.usage:type_name -> ration.ledger.ReadUsage
+	17, // 22: ration.ledger.Request.makeup:type_name -> ration.ledger.ReadMakeup
+	22, // 23: ration.ledger.Request.shared:type_name -> ration.ledger.ReadShared
+	20, // 24: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
+	36, // 25: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
+	21, // 26: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
+	37, // 27: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
+	38, // 28: ration.ledger.Page.waiting:type_name -> ration.ledger.Claim
+	11, // 29: ration.ledger.Round.reserves:type_name -> ration.ledger.Reserve
+	39, // 30: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
+	40, // 31: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
+	41, // 32: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
+	34, // 33: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
+	38, // 34: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
+	0,  // 35: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
+	42, // 36: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
+	13, // 37: ration.ledger.Read.answers:type_name -> ration.ledger.ReadAnswers
+	24, // 38: ration.ledger.Read.answered_jobs:type_name -> ration.ledger.ReadAnsweredJobs
+	43, // 39: ration.ledger.Read.columns:type_name -> ration.budget.Outline
+	28, // 40: ration.ledger.ListedAnswers.tallies:type_name -> ration.ledger.ListedAnswers.Tally
+	29, // 41: ration.ledger.Makeup.levels:type_name -> ration.ledger.Makeup.Level
+	30, // 42: ration.ledger.Makeup.peaks:type_name -> ration.ledger.Makeup.Peak
+	1,  // 43: ration.ledger.Reply.status:type_name -> ration.ledger.Status
+	44, // 44: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
+	39, // 45: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
+	2,  // 46: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
+	45, // 47: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
+	46, // 48: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
+	47, // 49: ration.ledger.Reply.head:type_name -> ration.ledger.Head
+	48, // 50: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
+	49, // 51: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
+	10, // 52: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
+	16, // 53: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
+	18, // 54: ration.ledger.Reply.makeup:type_name -> ration.ledger.Makeup
+	50, // 55: ration.ledger.Reply.shared_uses:type_name -> ration.ledger.SharedUse
+	51, // 56: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
+	33, // 57: ration.ledger.Reply.reusable:type_name -> ration.ledger.Draw
+	52, // 58: ration.ledger.Reply.coarser:type_name -> ration.ledger.Scales
+	52, // 59: ration.ledger.Reply.coarser_wholes:type_name -> ration.ledger.Scales
+	14, // 60: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
+	25, // 61: ration.ledger.Reply.answered_jobs:type_name -> ration.ledger.AnsweredJobs
+	53, // 62: ration.ledger.Reply.refunds:type_name -> ration.ledger.Veto
+	27, // 63: ration.ledger.ReadAnsweredJobs.from:type_name -> ration.ledger.RecordCursor
+	26, // 64: ration.ledger.AnsweredJobs.jobs:type_name -> ration.ledger.AnsweredJob
+	27, // 65: ration.ledger.AnsweredJobs.next:type_name -> ration.ledger.RecordCursor
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_message_proto_init() }
@@ -3434,6 +3465,7 @@ func file_internal_ledger_internal_pb_message_proto_init() {
 		(*Request_Round)(nil),
 		(*Request_Inquire)(nil),
 		(*Request_Fence)(nil),
+		(*Request_ListRefunds)(nil),
 		(*Request_Read)(nil),
 		(*Request_Charges)(nil),
 		(*Request_Usage)(nil),

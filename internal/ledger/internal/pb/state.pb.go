@@ -470,7 +470,9 @@ type Job struct {
 	// try may fill in others. Absent while some node has release 0.6.0.
 	SentDigest []byte `protobuf:"bytes,190,opt,name=sent_digest,json=sentDigest,proto3" json:"sent_digest,omitempty"`
 	// It may be free though its analyst's limit is 0, since it is a project's. Absent while some node has release 0.6.0.
-	IgnoresLimit  bool `protobuf:"varint,191,opt,name=ignores_limit,json=ignoresLimit,proto3" json:"ignores_limit,omitempty"`
+	IgnoresLimit bool `protobuf:"varint,191,opt,name=ignores_limit,json=ignoresLimit,proto3" json:"ignores_limit,omitempty"`
+	// It reused a draw that a Veto has taken back. The archive has that end, so the store keeps its record for good.
+	IsReopened    bool `protobuf:"varint,230,opt,name=is_reopened,json=isReopened,proto3" json:"is_reopened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +720,13 @@ func (x *Job) GetSentDigest() []byte {
 func (x *Job) GetIgnoresLimit() bool {
 	if x != nil {
 		return x.IgnoresLimit
+	}
+	return false
+}
+
+func (x *Job) GetIsReopened() bool {
+	if x != nil {
+		return x.IsReopened
 	}
 	return false
 }
@@ -2062,7 +2071,9 @@ type Original struct {
 	// Only in the archive, on a draw that has yet to be compared with the earlier ones. Absent while some node has release 0.6.0.
 	Filing *Filing `protobuf:"bytes,8,opt,name=filing,proto3" json:"filing,omitempty"`
 	// Only in the store: the list has all of the key's draws that lie before this place in the archive.
-	ArchiveEnd    uint64 `protobuf:"varint,9,opt,name=archive_end,json=archiveEnd,proto3" json:"archive_end,omitempty"`
+	ArchiveEnd uint64 `protobuf:"varint,9,opt,name=archive_end,json=archiveEnd,proto3" json:"archive_end,omitempty"`
+	// A Veto has taken its charge back. It is also unreadable.
+	IsVoid        bool `protobuf:"varint,230,opt,name=is_void,json=isVoid,proto3" json:"is_void,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2172,6 +2183,13 @@ func (x *Original) GetArchiveEnd() uint64 {
 		return x.ArchiveEnd
 	}
 	return 0
+}
+
+func (x *Original) GetIsVoid() bool {
+	if x != nil {
+		return x.IsVoid
+	}
+	return false
 }
 
 // Filing has the versions of the data by which a draw is compared with the earlier ones. See vintage.
@@ -2751,6 +2769,7 @@ type Command struct {
 	//	*Command_Vaulted
 	//	*Command_NumberComputation
 	//	*Command_Crowding
+	//	*Command_Heed
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2955,6 +2974,15 @@ func (x *Command) GetCrowding() budget.Crowding {
 	return budget.Crowding(0)
 }
 
+func (x *Command) GetHeed() *Vetoes {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Heed); ok {
+			return x.Heed
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -3035,6 +3063,11 @@ type Command_Crowding struct {
 	Crowding budget.Crowding `protobuf:"varint,85,opt,name=crowding,proto3,enum=ration.budget.Crowding,oneof"`
 }
 
+type Command_Heed struct {
+	// Only a record with a Summary has any, so this waits for release 7.
+	Heed *Vetoes `protobuf:"bytes,230,opt,name=heed,proto3,oneof"`
+}
+
 func (*Command_Decide) isCommand_Kind() {}
 
 func (*Command_End) isCommand_Kind() {}
@@ -3071,6 +3104,211 @@ func (*Command_NumberComputation) isCommand_Kind() {}
 
 func (*Command_Crowding) isCommand_Kind() {}
 
+func (*Command_Heed) isCommand_Kind() {}
+
+// Summary has the outcomes of a home's newest attempts, for its record in the vault.
+type Summary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Home  uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
+	// These name its newest pages of outcomes, in order.
+	Terms []uint64 `protobuf:"varint,2,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	Pages []uint64 `protobuf:"varint,3,rep,packed,name=pages,proto3" json:"pages,omitempty"`
+	// Those pages, as one MinLZ block.
+	Outcomes []byte `protobuf:"bytes,4,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// It may have earlier ones.
+	IsCut         bool `protobuf:"varint,5,opt,name=is_cut,json=isCut,proto3" json:"is_cut,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Summary) Reset() {
+	*x = Summary{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Summary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Summary) ProtoMessage() {}
+
+func (x *Summary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Summary.ProtoReflect.Descriptor instead.
+func (*Summary) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Summary) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *Summary) GetTerms() []uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *Summary) GetPages() []uint64 {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *Summary) GetOutcomes() []byte {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *Summary) GetIsCut() bool {
+	if x != nil {
+		return x.IsCut
+	}
+	return false
+}
+
+type Vetoes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	List          []*Veto                `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vetoes) Reset() {
+	*x = Vetoes{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vetoes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vetoes) ProtoMessage() {}
+
+func (x *Vetoes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vetoes.ProtoReflect.Descriptor instead.
+func (*Vetoes) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Vetoes) GetList() []*Veto {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+// Veto aborts an attempt, unless the vault has its commit.
+type Veto struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Dataset uint32                 `protobuf:"varint,2,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	// The rest is only in the log, for an attempt that was charged. These are whole, as they were decided: its job, and those that reused its draw.
+	Job     *Job   `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
+	Reusers []*Job `protobuf:"bytes,4,rep,name=reusers,proto3" json:"reusers,omitempty"`
+	// Others that reused it, and may not wait.
+	Impatient     []*JobKey `protobuf:"bytes,5,rep,name=impatient,proto3" json:"impatient,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Veto) Reset() {
+	*x = Veto{}
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Veto) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Veto) ProtoMessage() {}
+
+func (x *Veto) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Veto.ProtoReflect.Descriptor instead.
+func (*Veto) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Veto) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+func (x *Veto) GetDataset() uint32 {
+	if x != nil {
+		return x.Dataset
+	}
+	return 0
+}
+
+func (x *Veto) GetJob() *Job {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+func (x *Veto) GetReusers() []*Job {
+	if x != nil {
+		return x.Reusers
+	}
+	return nil
+}
+
+func (x *Veto) GetImpatient() []*JobKey {
+	if x != nil {
+		return x.Impatient
+	}
+	return nil
+}
+
 // Decide reuses a draw for a job, or charges it, or queues or refuses it.
 type Decide struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3100,7 +3338,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3350,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3363,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Decide) GetJob() *Job {
@@ -3221,7 +3459,7 @@ type Stored struct {
 
 func (x *Stored) Reset() {
 	*x = Stored{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3233,7 +3471,7 @@ func (x *Stored) String() string {
 func (*Stored) ProtoMessage() {}
 
 func (x *Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[28]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3246,7 +3484,7 @@ func (x *Stored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stored.ProtoReflect.Descriptor instead.
 func (*Stored) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Stored) GetJob() *JobKey {
@@ -3305,7 +3543,7 @@ type Unvaulted struct {
 
 func (x *Unvaulted) Reset() {
 	*x = Unvaulted{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3555,7 @@ func (x *Unvaulted) String() string {
 func (*Unvaulted) ProtoMessage() {}
 
 func (x *Unvaulted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[29]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3568,7 @@ func (x *Unvaulted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unvaulted.ProtoReflect.Descriptor instead.
 func (*Unvaulted) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Unvaulted) GetFirst() uint64 {
@@ -3370,7 +3608,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3382,7 +3620,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[30]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3395,7 +3633,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *End) GetAnalyst() uint32 {
@@ -3448,7 +3686,7 @@ type Recover struct {
 
 func (x *Recover) Reset() {
 	*x = Recover{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3460,7 +3698,7 @@ func (x *Recover) String() string {
 func (*Recover) ProtoMessage() {}
 
 func (x *Recover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[31]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3473,7 +3711,7 @@ func (x *Recover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recover.ProtoReflect.Descriptor instead.
 func (*Recover) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Recover) GetDataset() uint32 {
@@ -3516,7 +3754,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3528,7 +3766,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[32]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3541,7 +3779,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Forward) GetShard() uint32 {
@@ -3579,7 +3817,7 @@ type LostCharge struct {
 
 func (x *LostCharge) Reset() {
 	*x = LostCharge{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3591,7 +3829,7 @@ func (x *LostCharge) String() string {
 func (*LostCharge) ProtoMessage() {}
 
 func (x *LostCharge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[33]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3604,7 +3842,7 @@ func (x *LostCharge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostCharge.ProtoReflect.Descriptor instead.
 func (*LostCharge) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LostCharge) GetCharge() []byte {
@@ -3638,7 +3876,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +3888,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[34]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +3901,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Resolve) GetAttempt() *Attempt {
@@ -3704,7 +3942,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +3954,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[35]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +3967,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Configure) GetCatalogVersion() uint64 {
@@ -3806,7 +4044,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[36]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3818,7 +4056,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[36]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +4069,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Fork) GetAfter() uint64 {
@@ -3864,7 +4102,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[37]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3876,7 +4114,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[37]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3889,7 +4127,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Revocation) GetUser() uint32 {
@@ -3954,7 +4192,7 @@ type DatasetChange struct {
 
 func (x *DatasetChange) Reset() {
 	*x = DatasetChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3966,7 +4204,7 @@ func (x *DatasetChange) String() string {
 func (*DatasetChange) ProtoMessage() {}
 
 func (x *DatasetChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[38]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3979,7 +4217,7 @@ func (x *DatasetChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetChange.ProtoReflect.Descriptor instead.
 func (*DatasetChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DatasetChange) GetId() uint32 {
@@ -4071,7 +4309,7 @@ type ShapesPayment struct {
 
 func (x *ShapesPayment) Reset() {
 	*x = ShapesPayment{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4321,7 @@ func (x *ShapesPayment) String() string {
 func (*ShapesPayment) ProtoMessage() {}
 
 func (x *ShapesPayment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[39]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4334,7 @@ func (x *ShapesPayment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShapesPayment.ProtoReflect.Descriptor instead.
 func (*ShapesPayment) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ShapesPayment) GetVersion() uint64 {
@@ -4125,7 +4363,7 @@ type Forfeit struct {
 
 func (x *Forfeit) Reset() {
 	*x = Forfeit{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4137,7 +4375,7 @@ func (x *Forfeit) String() string {
 func (*Forfeit) ProtoMessage() {}
 
 func (x *Forfeit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[40]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4150,7 +4388,7 @@ func (x *Forfeit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forfeit.ProtoReflect.Descriptor instead.
 func (*Forfeit) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Forfeit) GetShard() uint32 {
@@ -4197,7 +4435,7 @@ type DayChange struct {
 
 func (x *DayChange) Reset() {
 	*x = DayChange{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4209,7 +4447,7 @@ func (x *DayChange) String() string {
 func (*DayChange) ProtoMessage() {}
 
 func (x *DayChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[41]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4222,7 +4460,7 @@ func (x *DayChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DayChange.ProtoReflect.Descriptor instead.
 func (*DayChange) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DayChange) GetFirst() int32 {
@@ -4298,7 +4536,7 @@ type Tables struct {
 
 func (x *Tables) Reset() {
 	*x = Tables{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4310,7 +4548,7 @@ func (x *Tables) String() string {
 func (*Tables) ProtoMessage() {}
 
 func (x *Tables) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[42]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4323,7 +4561,7 @@ func (x *Tables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tables.ProtoReflect.Descriptor instead.
 func (*Tables) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{42}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Tables) GetPositions() []uint32 {
@@ -4344,7 +4582,7 @@ type Erasures struct {
 
 func (x *Erasures) Reset() {
 	*x = Erasures{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4356,7 +4594,7 @@ func (x *Erasures) String() string {
 func (*Erasures) ProtoMessage() {}
 
 func (x *Erasures) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[43]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4369,7 +4607,7 @@ func (x *Erasures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasures.ProtoReflect.Descriptor instead.
 func (*Erasures) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{43}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Erasures) GetLast() uint64 {
@@ -4397,7 +4635,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4409,7 +4647,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[44]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4422,7 +4660,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{44}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Unlock) GetDataset() uint32 {
@@ -4461,7 +4699,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4473,7 +4711,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[45]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4486,7 +4724,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{45}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Allowance) GetLimited() bool {
@@ -4529,7 +4767,7 @@ type Ceilings struct {
 
 func (x *Ceilings) Reset() {
 	*x = Ceilings{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[46]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4541,7 +4779,7 @@ func (x *Ceilings) String() string {
 func (*Ceilings) ProtoMessage() {}
 
 func (x *Ceilings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[46]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4554,7 +4792,7 @@ func (x *Ceilings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceilings.ProtoReflect.Descriptor instead.
 func (*Ceilings) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{46}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Ceilings) GetEdition() uint64 {
@@ -4582,7 +4820,7 @@ type DatasetCeilings struct {
 
 func (x *DatasetCeilings) Reset() {
 	*x = DatasetCeilings{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[47]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4594,7 +4832,7 @@ func (x *DatasetCeilings) String() string {
 func (*DatasetCeilings) ProtoMessage() {}
 
 func (x *DatasetCeilings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[47]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4607,7 +4845,7 @@ func (x *DatasetCeilings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DatasetCeilings.ProtoReflect.Descriptor instead.
 func (*DatasetCeilings) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{47}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DatasetCeilings) GetId() uint32 {
@@ -4637,7 +4875,7 @@ type Shipped struct {
 
 func (x *Shipped) Reset() {
 	*x = Shipped{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[48]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4649,7 +4887,7 @@ func (x *Shipped) String() string {
 func (*Shipped) ProtoMessage() {}
 
 func (x *Shipped) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[48]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4662,7 +4900,7 @@ func (x *Shipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shipped.ProtoReflect.Descriptor instead.
 func (*Shipped) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{48}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Shipped) GetCeilings() []byte {
@@ -4690,7 +4928,7 @@ type Scales struct {
 
 func (x *Scales) Reset() {
 	*x = Scales{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[49]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4702,7 +4940,7 @@ func (x *Scales) String() string {
 func (*Scales) ProtoMessage() {}
 
 func (x *Scales) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[49]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4715,7 +4953,7 @@ func (x *Scales) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scales.ProtoReflect.Descriptor instead.
 func (*Scales) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{49}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Scales) GetGaussian() []float64 {
@@ -4743,7 +4981,7 @@ type Search struct {
 
 func (x *Search) Reset() {
 	*x = Search{}
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[50]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4755,7 +4993,7 @@ func (x *Search) String() string {
 func (*Search) ProtoMessage() {}
 
 func (x *Search) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[50]
+	mi := &file_internal_ledger_internal_pb_state_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4768,7 +5006,7 @@ func (x *Search) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Search.ProtoReflect.Descriptor instead.
 func (*Search) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{50}
+	return file_internal_ledger_internal_pb_state_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Search) GetFingerprints() [][]byte {
@@ -4814,7 +5052,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06epochs\x18\x05 \x03(\x06R\x06epochs\"2\n" +
 	"\x06JobKey\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xca\b\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xec\b\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
@@ -4851,7 +5089,9 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x05reads\x18\xaa\x01 \x01(\v2\x15.ration.ledger.TablesR\x05reads\x12 \n" +
 	"\vsent_digest\x18\xbe\x01 \x01(\fR\n" +
 	"sentDigest\x12$\n" +
-	"\rignores_limit\x18\xbf\x01 \x01(\bR\fignoresLimitB\r\n" +
+	"\rignores_limit\x18\xbf\x01 \x01(\bR\fignoresLimit\x12 \n" +
+	"\vis_reopened\x18\xe6\x01 \x01(\bR\n" +
+	"isReopenedB\r\n" +
 	"\v_moved_fromJ\x04\b\x03\x10\x04\"\xc7\x02\n" +
 	"\aDerived\x12\x16\n" +
 	"\x06answer\x18\x01 \x01(\fR\x06answer\x12\x1e\n" +
@@ -4963,7 +5203,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\vtold_epochs\x18\x01 \x03(\x06R\n" +
 	"toldEpochs\x12\x16\n" +
 	"\x06epochs\x18\x02 \x03(\x06R\x06epochs\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\x8e\x03\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\xa8\x03\n" +
 	"\bOriginal\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -4980,7 +5220,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"unreadable\x12-\n" +
 	"\x06filing\x18\b \x01(\v2\x15.ration.ledger.FilingR\x06filing\x12\x1f\n" +
 	"\varchive_end\x18\t \x01(\x04R\n" +
-	"archiveEndJ\x04\b\x05\x10\x06\"6\n" +
+	"archiveEnd\x12\x18\n" +
+	"\ais_void\x18\xe6\x01 \x01(\bR\x06isVoidJ\x04\b\x05\x10\x06\"6\n" +
 	"\x06Filing\x12\x14\n" +
 	"\x05filed\x18\x01 \x01(\x04R\x05filed\x12\x16\n" +
 	"\x06erased\x18\x02 \x01(\x04R\x06erased\"\xbd\x06\n" +
@@ -5034,7 +5275,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"now_millis\x18\x02 \x01(\x03R\tnowMillis\x12\x1a\n" +
 	"\bcommands\x18\x03 \x03(\fR\bcommands\x12!\n" +
 	"\fclock_millis\x18\x04 \x01(\x03R\vclockMillis\x12\x16\n" +
-	"\x06packed\x18\x05 \x01(\fR\x06packed\"\xf3\x06\n" +
+	"\x06packed\x18\x05 \x01(\fR\x06packed\"\xa1\a\n" +
 	"\aCommand\x12/\n" +
 	"\x06decide\x18\x01 \x01(\v2\x15.ration.ledger.DecideH\x00R\x06decide\x12&\n" +
 	"\x03end\x18\x02 \x01(\v2\x12.ration.ledger.EndH\x00R\x03end\x12)\n" +
@@ -5054,8 +5295,23 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\ashipped\x182 \x01(\v2\x16.ration.ledger.ShippedH\x00R\ashipped\x12\x1a\n" +
 	"\avaulted\x18< \x01(\x04H\x00R\avaulted\x12F\n" +
 	"\x12number_computation\x18a \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x11numberComputation\x125\n" +
-	"\bcrowding\x18U \x01(\x0e2\x17.ration.budget.CrowdingH\x00R\bcrowdingB\x06\n" +
-	"\x04kind\"\xb9\x03\n" +
+	"\bcrowding\x18U \x01(\x0e2\x17.ration.budget.CrowdingH\x00R\bcrowding\x12,\n" +
+	"\x04heed\x18\xe6\x01 \x01(\v2\x15.ration.ledger.VetoesH\x00R\x04heedB\x06\n" +
+	"\x04kind\"|\n" +
+	"\aSummary\x12\x12\n" +
+	"\x04home\x18\x01 \x01(\rR\x04home\x12\x14\n" +
+	"\x05terms\x18\x02 \x03(\x04R\x05terms\x12\x14\n" +
+	"\x05pages\x18\x03 \x03(\x04R\x05pages\x12\x1a\n" +
+	"\boutcomes\x18\x04 \x01(\fR\boutcomes\x12\x15\n" +
+	"\x06is_cut\x18\x05 \x01(\bR\x05isCut\"1\n" +
+	"\x06Vetoes\x12'\n" +
+	"\x04list\x18\x01 \x03(\v2\x13.ration.ledger.VetoR\x04list\"\xdb\x01\n" +
+	"\x04Veto\x120\n" +
+	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12\x18\n" +
+	"\adataset\x18\x02 \x01(\rR\adataset\x12$\n" +
+	"\x03job\x18\x03 \x01(\v2\x12.ration.ledger.JobR\x03job\x12,\n" +
+	"\areusers\x18\x04 \x03(\v2\x12.ration.ledger.JobR\areusers\x123\n" +
+	"\timpatient\x18\x05 \x03(\v2\x15.ration.ledger.JobKeyR\timpatient\"\xb9\x03\n" +
 	"\x06Decide\x12$\n" +
 	"\x03job\x18\x01 \x01(\v2\x12.ration.ledger.JobR\x03job\x121\n" +
 	"\tcandidate\x18\x02 \x01(\v2\x13.ration.ledger.DrawR\tcandidate\x120\n" +
@@ -5209,7 +5465,7 @@ func file_internal_ledger_internal_pb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_internal_ledger_internal_pb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(Indexing)(0),           // 0: ration.ledger.Indexing
 	(State)(0),              // 1: ration.ledger.State
@@ -5240,48 +5496,51 @@ var file_internal_ledger_internal_pb_state_proto_goTypes = []any{
 	(*DatasetHeader)(nil),   // 26: ration.ledger.DatasetHeader
 	(*Batch)(nil),           // 27: ration.ledger.Batch
 	(*Command)(nil),         // 28: ration.ledger.Command
-	(*Decide)(nil),          // 29: ration.ledger.Decide
-	(*Stored)(nil),          // 30: ration.ledger.Stored
-	(*Unvaulted)(nil),       // 31: ration.ledger.Unvaulted
-	(*End)(nil),             // 32: ration.ledger.End
-	(*Recover)(nil),         // 33: ration.ledger.Recover
-	(*Forward)(nil),         // 34: ration.ledger.Forward
-	(*LostCharge)(nil),      // 35: ration.ledger.LostCharge
-	(*Resolve)(nil),         // 36: ration.ledger.Resolve
-	(*Configure)(nil),       // 37: ration.ledger.Configure
-	(*Fork)(nil),            // 38: ration.ledger.Fork
-	(*Revocation)(nil),      // 39: ration.ledger.Revocation
-	(*DatasetChange)(nil),   // 40: ration.ledger.DatasetChange
-	(*ShapesPayment)(nil),   // 41: ration.ledger.ShapesPayment
-	(*Forfeit)(nil),         // 42: ration.ledger.Forfeit
-	(*DayChange)(nil),       // 43: ration.ledger.DayChange
-	(*Tables)(nil),          // 44: ration.ledger.Tables
-	(*Erasures)(nil),        // 45: ration.ledger.Erasures
-	(*Unlock)(nil),          // 46: ration.ledger.Unlock
-	(*Allowance)(nil),       // 47: ration.ledger.Allowance
-	(*Ceilings)(nil),        // 48: ration.ledger.Ceilings
-	(*DatasetCeilings)(nil), // 49: ration.ledger.DatasetCeilings
-	(*Shipped)(nil),         // 50: ration.ledger.Shipped
-	(*Scales)(nil),          // 51: ration.ledger.Scales
-	(*Search)(nil),          // 52: ration.ledger.Search
-	(*budget.Verdict)(nil),  // 53: ration.budget.Verdict
-	(budget.Crowding)(0),    // 54: ration.budget.Crowding
-	(*budget.Project)(nil),  // 55: ration.budget.Project
-	(*budget.Step)(nil),     // 56: ration.budget.Step
+	(*Summary)(nil),         // 29: ration.ledger.Summary
+	(*Vetoes)(nil),          // 30: ration.ledger.Vetoes
+	(*Veto)(nil),            // 31: ration.ledger.Veto
+	(*Decide)(nil),          // 32: ration.ledger.Decide
+	(*Stored)(nil),          // 33: ration.ledger.Stored
+	(*Unvaulted)(nil),       // 34: ration.ledger.Unvaulted
+	(*End)(nil),             // 35: ration.ledger.End
+	(*Recover)(nil),         // 36: ration.ledger.Recover
+	(*Forward)(nil),         // 37: ration.ledger.Forward
+	(*LostCharge)(nil),      // 38: ration.ledger.LostCharge
+	(*Resolve)(nil),         // 39: ration.ledger.Resolve
+	(*Configure)(nil),       // 40: ration.ledger.Configure
+	(*Fork)(nil),            // 41: ration.ledger.Fork
+	(*Revocation)(nil),      // 42: ration.ledger.Revocation
+	(*DatasetChange)(nil),   // 43: ration.ledger.DatasetChange
+	(*ShapesPayment)(nil),   // 44: ration.ledger.ShapesPayment
+	(*Forfeit)(nil),         // 45: ration.ledger.Forfeit
+	(*DayChange)(nil),       // 46: ration.ledger.DayChange
+	(*Tables)(nil),          // 47: ration.ledger.Tables
+	(*Erasures)(nil),        // 48: ration.ledger.Erasures
+	(*Unlock)(nil),          // 49: ration.ledger.Unlock
+	(*Allowance)(nil),       // 50: ration.ledger.Allowance
+	(*Ceilings)(nil),        // 51: ration.ledger.Ceilings
+	(*DatasetCeilings)(nil), // 52: ration.ledger.DatasetCeilings
+	(*Shipped)(nil),         // 53: ration.ledger.Shipped
+	(*Scales)(nil),          // 54: ration.ledger.Scales
+	(*Search)(nil),          // 55: ration.ledger.Search
+	(*budget.Verdict)(nil),  // 56: ration.budget.Verdict
+	(budget.Crowding)(0),    // 57: ration.budget.Crowding
+	(*budget.Project)(nil),  // 58: ration.budget.Project
+	(*budget.Step)(nil),     // 59: ration.budget.Step
 }
 var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 0: ration.ledger.Job.claim:type_name -> ration.ledger.Claim
 	0,  // 1: ration.ledger.Job.indexing:type_name -> ration.ledger.Indexing
 	8,  // 2: ration.ledger.Job.alikes:type_name -> ration.ledger.Alike
-	51, // 3: ration.ledger.Job.scales:type_name -> ration.ledger.Scales
-	52, // 4: ration.ledger.Job.searches:type_name -> ration.ledger.Search
+	54, // 3: ration.ledger.Job.scales:type_name -> ration.ledger.Scales
+	55, // 4: ration.ledger.Job.searches:type_name -> ration.ledger.Search
 	6,  // 5: ration.ledger.Job.derived:type_name -> ration.ledger.Derived
-	52, // 6: ration.ledger.Job.wholes:type_name -> ration.ledger.Search
-	52, // 7: ration.ledger.Job.whole:type_name -> ration.ledger.Search
-	44, // 8: ration.ledger.Job.reads:type_name -> ration.ledger.Tables
+	55, // 6: ration.ledger.Job.wholes:type_name -> ration.ledger.Search
+	55, // 7: ration.ledger.Job.whole:type_name -> ration.ledger.Search
+	47, // 8: ration.ledger.Job.reads:type_name -> ration.ledger.Tables
 	4,  // 9: ration.ledger.Derived.original:type_name -> ration.ledger.JobKey
 	10, // 10: ration.ledger.Derived.stored:type_name -> ration.ledger.Draw
-	53, // 11: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
+	56, // 11: ration.ledger.Obstacle.verdict:type_name -> ration.budget.Verdict
 	5,  // 12: ration.ledger.Record.job:type_name -> ration.ledger.Job
 	1,  // 13: ration.ledger.Record.state:type_name -> ration.ledger.State
 	10, // 14: ration.ledger.Record.draw:type_name -> ration.ledger.Draw
@@ -5298,66 +5557,72 @@ var file_internal_ledger_internal_pb_state_proto_depIdxs = []int32{
 	2,  // 25: ration.ledger.Arrival.claim:type_name -> ration.ledger.Claim
 	21, // 26: ration.ledger.Told.relisting:type_name -> ration.ledger.Relisting
 	22, // 27: ration.ledger.Original.passed_over:type_name -> ration.ledger.Original
-	51, // 28: ration.ledger.Original.scales:type_name -> ration.ledger.Scales
+	54, // 28: ration.ledger.Original.scales:type_name -> ration.ledger.Scales
 	23, // 29: ration.ledger.Original.filing:type_name -> ration.ledger.Filing
 	26, // 30: ration.ledger.Header.datasets:type_name -> ration.ledger.DatasetHeader
 	16, // 31: ration.ledger.Header.holds:type_name -> ration.ledger.Hold
-	38, // 32: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
-	47, // 33: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
+	41, // 32: ration.ledger.Header.fork:type_name -> ration.ledger.Fork
+	50, // 33: ration.ledger.Header.allowance:type_name -> ration.ledger.Allowance
 	21, // 34: ration.ledger.Header.relisting:type_name -> ration.ledger.Relisting
-	54, // 35: ration.ledger.Header.crowding:type_name -> ration.budget.Crowding
+	57, // 35: ration.ledger.Header.crowding:type_name -> ration.budget.Crowding
 	14, // 36: ration.ledger.DatasetHeader.head:type_name -> ration.ledger.Head
 	7,  // 37: ration.ledger.DatasetHeader.shared_uses:type_name -> ration.ledger.SharedUse
-	42, // 38: ration.ledger.DatasetHeader.forfeits:type_name -> ration.ledger.Forfeit
-	45, // 39: ration.ledger.DatasetHeader.erasures:type_name -> ration.ledger.Erasures
-	29, // 40: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
-	32, // 41: ration.ledger.Command.end:type_name -> ration.ledger.End
+	45, // 38: ration.ledger.DatasetHeader.forfeits:type_name -> ration.ledger.Forfeit
+	48, // 39: ration.ledger.DatasetHeader.erasures:type_name -> ration.ledger.Erasures
+	32, // 40: ration.ledger.Command.decide:type_name -> ration.ledger.Decide
+	35, // 41: ration.ledger.Command.end:type_name -> ration.ledger.End
 	16, // 42: ration.ledger.Command.hold:type_name -> ration.ledger.Hold
-	36, // 43: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
+	39, // 43: ration.ledger.Command.resolve:type_name -> ration.ledger.Resolve
 	3,  // 44: ration.ledger.Command.fence:type_name -> ration.ledger.Attempt
 	17, // 45: ration.ledger.Command.list:type_name -> ration.ledger.Listing
 	17, // 46: ration.ledger.Command.listed:type_name -> ration.ledger.Listing
-	37, // 47: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
-	46, // 48: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
-	30, // 49: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
-	33, // 50: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
-	34, // 51: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
+	40, // 47: ration.ledger.Command.configure:type_name -> ration.ledger.Configure
+	49, // 48: ration.ledger.Command.unlock:type_name -> ration.ledger.Unlock
+	33, // 49: ration.ledger.Command.stored:type_name -> ration.ledger.Stored
+	36, // 50: ration.ledger.Command.recover:type_name -> ration.ledger.Recover
+	37, // 51: ration.ledger.Command.forwarded:type_name -> ration.ledger.Forward
 	20, // 52: ration.ledger.Command.told:type_name -> ration.ledger.Told
-	50, // 53: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
+	53, // 53: ration.ledger.Command.shipped:type_name -> ration.ledger.Shipped
 	4,  // 54: ration.ledger.Command.number_computation:type_name -> ration.ledger.JobKey
-	54, // 55: ration.ledger.Command.crowding:type_name -> ration.budget.Crowding
-	5,  // 56: ration.ledger.Decide.job:type_name -> ration.ledger.Job
-	10, // 57: ration.ledger.Decide.candidate:type_name -> ration.ledger.Draw
-	3,  // 58: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
-	11, // 59: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
-	9,  // 60: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
-	4,  // 61: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
-	4,  // 62: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
-	1,  // 63: ration.ledger.End.state:type_name -> ration.ledger.State
-	11, // 64: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
-	35, // 65: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
-	3,  // 66: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
-	33, // 67: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
-	12, // 68: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
-	3,  // 69: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
-	40, // 70: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
-	39, // 71: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
-	38, // 72: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
-	47, // 73: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
-	43, // 74: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
-	42, // 75: ration.ledger.DatasetChange.forfeits:type_name -> ration.ledger.Forfeit
-	41, // 76: ration.ledger.DatasetChange.shapes_payment:type_name -> ration.ledger.ShapesPayment
-	55, // 77: ration.ledger.DatasetChange.projects:type_name -> ration.budget.Project
-	45, // 78: ration.ledger.DatasetChange.erasures:type_name -> ration.ledger.Erasures
-	44, // 79: ration.ledger.DayChange.changes:type_name -> ration.ledger.Tables
-	56, // 80: ration.ledger.Unlock.step:type_name -> ration.budget.Step
-	49, // 81: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
-	51, // 82: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	57, // 55: ration.ledger.Command.crowding:type_name -> ration.budget.Crowding
+	30, // 56: ration.ledger.Command.heed:type_name -> ration.ledger.Vetoes
+	31, // 57: ration.ledger.Vetoes.list:type_name -> ration.ledger.Veto
+	3,  // 58: ration.ledger.Veto.attempt:type_name -> ration.ledger.Attempt
+	5,  // 59: ration.ledger.Veto.job:type_name -> ration.ledger.Job
+	5,  // 60: ration.ledger.Veto.reusers:type_name -> ration.ledger.Job
+	4,  // 61: ration.ledger.Veto.impatient:type_name -> ration.ledger.JobKey
+	5,  // 62: ration.ledger.Decide.job:type_name -> ration.ledger.Job
+	10, // 63: ration.ledger.Decide.candidate:type_name -> ration.ledger.Draw
+	3,  // 64: ration.ledger.Decide.attempt:type_name -> ration.ledger.Attempt
+	11, // 65: ration.ledger.Decide.obstacle:type_name -> ration.ledger.Obstacle
+	9,  // 66: ration.ledger.Decide.pin:type_name -> ration.ledger.Pin
+	4,  // 67: ration.ledger.Decide.readable:type_name -> ration.ledger.JobKey
+	4,  // 68: ration.ledger.Stored.job:type_name -> ration.ledger.JobKey
+	1,  // 69: ration.ledger.End.state:type_name -> ration.ledger.State
+	11, // 70: ration.ledger.End.obstacle:type_name -> ration.ledger.Obstacle
+	38, // 71: ration.ledger.Recover.charges:type_name -> ration.ledger.LostCharge
+	3,  // 72: ration.ledger.Forward.attempt:type_name -> ration.ledger.Attempt
+	36, // 73: ration.ledger.Forward.recover:type_name -> ration.ledger.Recover
+	12, // 74: ration.ledger.LostCharge.record:type_name -> ration.ledger.Record
+	3,  // 75: ration.ledger.Resolve.attempt:type_name -> ration.ledger.Attempt
+	43, // 76: ration.ledger.Configure.datasets:type_name -> ration.ledger.DatasetChange
+	42, // 77: ration.ledger.Configure.revocations:type_name -> ration.ledger.Revocation
+	41, // 78: ration.ledger.Configure.fork:type_name -> ration.ledger.Fork
+	50, // 79: ration.ledger.Configure.allowance:type_name -> ration.ledger.Allowance
+	46, // 80: ration.ledger.DatasetChange.changes:type_name -> ration.ledger.DayChange
+	45, // 81: ration.ledger.DatasetChange.forfeits:type_name -> ration.ledger.Forfeit
+	44, // 82: ration.ledger.DatasetChange.shapes_payment:type_name -> ration.ledger.ShapesPayment
+	58, // 83: ration.ledger.DatasetChange.projects:type_name -> ration.budget.Project
+	48, // 84: ration.ledger.DatasetChange.erasures:type_name -> ration.ledger.Erasures
+	47, // 85: ration.ledger.DayChange.changes:type_name -> ration.ledger.Tables
+	59, // 86: ration.ledger.Unlock.step:type_name -> ration.budget.Step
+	52, // 87: ration.ledger.Ceilings.datasets:type_name -> ration.ledger.DatasetCeilings
+	54, // 88: ration.ledger.Search.limits:type_name -> ration.ledger.Scales
+	89, // [89:89] is the sub-list for method output_type
+	89, // [89:89] is the sub-list for method input_type
+	89, // [89:89] is the sub-list for extension type_name
+	89, // [89:89] is the sub-list for extension extendee
+	0,  // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_state_proto_init() }
@@ -5386,6 +5651,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 		(*Command_Vaulted)(nil),
 		(*Command_NumberComputation)(nil),
 		(*Command_Crowding)(nil),
+		(*Command_Heed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -5393,7 +5659,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_state_proto_rawDesc), len(file_internal_ledger_internal_pb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   51,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
