@@ -53,7 +53,7 @@ Can a token's verdict follow from its own source's files and public facts alone?
 
 Each prevents a wrong answer or a lost row. And any one of the first four asks about any patient and day: 200 made-up rows that are surely dropped turn the bound into a test of the next row. So ending some of them narrows nothing.
 
-**What can be bounded is how often a token asks.** Once a source has five open holds that guards gave, its token's further loads are held whatever their rows, until a steward has settled one.
+**What can be bounded is how often a token asks.** Once a source has five open holds that guards gave, its token's further loads are held whatever their rows, until a steward has settled enough of them.
 
 1. Between two acts of a steward, the verdicts on a source's loads are then commits, with at most five holds among them, and after the fifth only holds. So *n* files show at most 5 log₂(*n* + 1) bits, where they showed *n*.
 2. Holds that only follow another, in a folder or on the same days, are not counted. Their verdict follows from earlier ones, so they show nothing new. A load that a guard stops as well does count.

@@ -35,7 +35,7 @@ The nodes and the vault keep a held load's parcels, and an acceptance copies the
 | Option | Why not |
 |---|---|
 | Commit a stopped load as an empty one, which needs no twin | Its days would exist, and analysts would spend their budget on missing rows. |
-| Hold all later loads of the source behind it | One bad file would stop the feed. Nothing about privacy needs it. |
+| Hold all later loads of the source behind it | One bad file would stop the feed. Nothing that the token hears needs it. What an analyst sees does, so [five now stop it](holding-one-patient.md#a-tokens-questions-by-themselves). |
 | Drop the twin once all holds are settled | The token's next ticket would show which of its days were dismissed. |
 
 The twin's cost is that a dismissed load still counts for tokens: if it added a year of spans, their later loads upload that year. [The node leaves it out](years-of-spans.md#the-node-chooses-the-days).

@@ -96,7 +96,7 @@ func (c *candidate) checkLoader(dataset *catalog.Dataset) error {
 
 // check returns the reason why a load must stop, or nil.
 func (t *trial) check() error {
-	return cmp.Or(t.checkFurtherSender(), t.checkFinal(), t.checkSharedSpans(), t.checkNamedDays(), t.checkReplaced(), t.checkColumns(), t.checkLostDays(), t.checkShortDays(), t.checkRepeats(), t.checkMoved(), t.checkStrangers(), t.checkReach(), t.checkWholeTable(), t.checkUnnamed(), t.checkLosses(), t.checkOwnLosses(), t.checkHeldBefore(), t.checkFolder())
+	return cmp.Or(t.checkFurtherSender(), t.checkFinal(), t.checkSharedSpans(), t.checkNamedDays(), t.checkReplaced(), t.checkColumns(), t.checkLostDays(), t.checkShortDays(), t.checkRepeats(), t.checkMoved(), t.checkStrangers(), t.checkReach(), t.checkWholeTable(), t.checkUnnamed(), t.checkLosses(), t.checkOwnLosses(), t.checkHeldBefore(), t.checkFolder(), t.checkOpenHolds())
 }
 
 // checkReplaced refuses a load that would take away stored rows by mistake.

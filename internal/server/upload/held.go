@@ -63,6 +63,28 @@ func (t *trial) checkHeldBefore() error {
 	return nil
 }
 
+// mostOpenHolds bounds what made-up files can show an analyst before a steward looks: see journal/holding-one-patient.md.
+const mostOpenHolds = 5
+
+// checkOpenHolds holds a token's load whatever its rows are, once guards have stopped that many of its source's.
+// It passes over the loads that only wait behind another.
+func (t *trial) checkOpenHolds() error {
+	if !isToken(t.user) {
+		return nil
+	}
+	stopped := 0
+	for _, held := range t.dataset.Held.Open() {
+		if strings.EqualFold(held.SourceName, t.Source) && held.Reason.Code != apitypes.CodeLoadConflict {
+			stopped++
+		}
+	}
+	if stopped < mostOpenHolds {
+		return nil
+	}
+	return stop(apitypes.CodeLoadConflict, "%d of its source's loads were stopped before it, and are not settled. Made-up files can ask about a patient, "+
+		"so revoke the token if you can't explain those. If you can, settle them, and accept this one", stopped)
+}
+
 // HeldLoads describes the loads that wait for a steward, the oldest first, and the folders that jobs wait for.
 func HeldLoads(dataset *catalog.Dataset) apitypes.HeldLoadList {
 	list := apitypes.HeldLoadList{Loads: []apitypes.HeldLoad{}, Folders: dataset.UnfinishedFolders()}

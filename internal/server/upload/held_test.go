@@ -2,6 +2,7 @@ package upload_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -259,4 +260,31 @@ func TestAChangeToDaysThatAreHeldWaitsBehindThem(t *testing.T) {
 	c.check(c.acceptHeld(held[0], client.Acceptance{AllowFewer: true}))
 	c.check(c.acceptHeld(held[1], client.Acceptance{}))
 	c.expect("[[1] [2 2 3]]")
+}
+
+func TestFiveOpenHoldsEndATokensQuestionsUntilAStewardActs(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	const days = 8
+	for of := first; of < first+days; of++ { // the patient has come on all but the last
+		c.loaded(c.loadDay(of, false, visits(of, 1+int(of-first)/(days-1), 1, 1)))
+	}
+	c.useSourcesToken()
+	for of := first; of < first+days; of++ {
+		_, err := c.loadDay(of, false, visits(of, 1, 1, 2))
+		c.equal(err != nil, true)
+	}
+	held := c.held("visits")
+	if len(held) != days {
+		t.Fatalf("%d loads are held, so the last day shows that the patient didn't come", len(held))
+	}
+	c.says("7 of its source's loads", errors.New(held[days-1].Stop.Message))
+	c.check(c.acceptHeld(held[days-1], client.Acceptance{}))
+	for _, one := range held[:3] {
+		_, err := c.loadDay(first+days, false, visits(first+days, 1, 1, 3))
+		c.says("of its source's loads", err)
+		c.check(c.steward().DismissLoad(t.Context(), "visits", one.Number))
+	}
+	c.loaded(c.loadDay(first+days, false, visits(first+days, 1, 1, 3)))
+	c.equal(fmt.Sprint(c.values(c.dataset(), first+days-1), c.values(c.dataset(), first+days)), "[1 2] [3]")
 }

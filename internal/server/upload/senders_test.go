@@ -67,6 +67,9 @@ func TestATokenSendsNoKeyedVisitThatIsStoredWithNoSource(t *testing.T) {
 		appends := c.options.Repeats != "" && !c.options.Correct
 		c.stopsAsUnsure("only one of the two loads", send(appends, "1,2020-12-02,1,A"))
 		c.stopsAsUnsure("only one of the two loads", send(appends, "1,2020-12-02,2,A"))
+		for _, held := range c.held("visits") {
+			c.check(c.steward().DismissLoad(t.Context(), "visits", held.Number))
+		}
 	}
 	c.options = load.Options{}
 	c.check(send(false, "1,2020-12-02,2,B", "1,2020-12-02,2,C", "1,2020-12-02,2,D"))
