@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"ration/internal/admission"
@@ -165,23 +166,31 @@ func (p Projects) decide(ctx context.Context, project *catalog.Project) error {
 // tendingInterval bounds how late a project ends.
 const tendingInterval = time.Second
 
+// A Survey speaks for the cluster.
+type Survey interface {
+	LeadsCatalog() bool
+	// AgreedTime is one that no single wrong clock has brought forward.
+	AgreedTime(context.Context) time.Time
+}
+
 // Tend ends the projects whose time is over, and decides those that the node which created them may have left pending.
 // It does that whenever this node leads, until ctx ends.
-func (p Projects) Tend(ctx context.Context, leads func() bool, logger *slog.Logger) {
+func (p Projects) Tend(ctx context.Context, survey Survey, logger *slog.Logger) {
 	for admission.Sleep(ctx, tendingInterval) == nil {
-		if !leads() {
+		if !survey.LeadsCatalog() {
 			continue
 		}
-		if err := p.tendOnce(ctx); err != nil {
+		if err := p.tendOnce(ctx, survey); err != nil {
 			logger.Debug("a project has yet to be opened or ended", "error", err)
 		}
 	}
 }
 
-func (p Projects) tendOnce(ctx context.Context) (err error) {
+func (p Projects) tendOnce(ctx context.Context, survey Survey) (err error) {
+	agreedTime := sync.OnceValue(func() time.Time { return survey.AgreedTime(ctx) })
 	projects := p.catalog.View().Projects()
 	for _, project := range projects {
-		if !project.HasEnded() && time.Now().After(project.Ends) {
+		if !project.HasEnded() && time.Now().After(project.Ends) && agreedTime().After(project.Ends) {
 			err = errors.Join(err, p.catalog.AdvanceProject(ctx, project, catalogpb.ChangeProject_END))
 		}
 	}

@@ -20,6 +20,8 @@ type Report struct {
 	Lineage   uint64
 	MostCells int    // 0 from release 0.4.0, which sets no limit
 	ConfigDir string // for commands that an operator must run on the node
+	// Clock is the node's date and time. It is zero from release 0.6.0.
+	Clock time.Time
 	// CatalogEpoch is as of Node.CatalogVersion.
 	CatalogEpoch shipping.Epoch
 	// RowsFault is why the node can't store rows. AwaitsMerge says that the files which it lacks are yet to be made.

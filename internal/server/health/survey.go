@@ -57,6 +57,25 @@ func (s *Survey) Gather(ctx context.Context, view *catalog.View) []Report {
 	return reports
 }
 
+// AgreedTime returns the latest time that most of the answering nodes' clocks have reached. What can't be undone must go by it.
+func (s *Survey) AgreedTime(ctx context.Context) time.Time {
+	return agreedTime(s.Gather(ctx, s.Catalog.View()))
+}
+
+func agreedTime(reports []Report) time.Time {
+	var clocks []time.Time
+	for _, report := range reports {
+		if !report.Clock.IsZero() {
+			clocks = append(clocks, report.Clock)
+		}
+	}
+	if len(clocks) == 0 {
+		return time.Time{}
+	}
+	slices.SortFunc(clocks, time.Time.Compare)
+	return clocks[(len(clocks)-1)/2]
+}
+
 // MostCellsOfAny is that of pipeline.Config.
 func (s *Survey) MostCellsOfAny(ctx context.Context) (most int) {
 	view := s.Catalog.View()

@@ -297,7 +297,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	loops.Go(func() { repair.EndAbandonedClosings(ctx, n.survey, n.closings, n.logger) })
 	loops.Go(func() { n.jobs.ChooseSharedTables(ctx, n.survey.LeadsCatalog) })
 	loops.Go(func() { n.jobs.BuySharedTables(ctx, n.survey.LeadsCatalog) })
-	loops.Go(func() { n.accounts.Projects().Tend(ctx, n.survey.LeadsCatalog, n.logger) })
+	loops.Go(func() { n.accounts.Projects().Tend(ctx, n.survey, n.logger) })
 	loops.Go(func() { n.signOn.FollowKeys(ctx) })
 	loops.Go(func() { n.followRestores(ctx, stop) })
 	loops.Go(func() { n.followRecoveryFile(ctx, dir) })

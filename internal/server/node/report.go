@@ -22,7 +22,7 @@ const scrubWait = 3 * time.Second
 func (n *node) serveReport(context.Context, transport.NodeID, []byte) ([]byte, error) {
 	_, wasUnready := n.Readiness() // the list of replicas is whole only if the node was ready before and after it
 	blocks, view := n.rowsStatus(), n.catalog.View()
-	r := health.Report{ConfigDir: n.configDir, BlocksVersion: blocks.Version, Scrubbing: !n.host.Scrubbed(), Replicas: n.host.Status(), Node: apitypes.NodeStatus{
+	r := health.Report{ConfigDir: n.configDir, Clock: time.Now(), BlocksVersion: blocks.Version, Scrubbing: !n.host.Scrubbed(), Replicas: n.host.Status(), Node: apitypes.NodeStatus{
 		Up: true, URL: n.config.URL, Version: Version(), Started: n.started.UTC().Truncate(time.Second),
 		CatalogVersion: view.Version, BlocksMissing: blocks.Missing,
 		SlabMemoryBytes: blocks.Slabs.MemoryBytes, SlabFileBytes: blocks.Slabs.FileBytes, SlabBuilds: blocks.Slabs.Building,
