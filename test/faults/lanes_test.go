@@ -26,6 +26,7 @@ func TestCohortsInLanesStayExactWhileNodesDieAndLoseTheirSegments(t *testing.T) 
 		returns               = "SELECT COUNT(DISTINCT a.p) FROM ward a WHERE EXISTS (SELECT 1 FROM ward b WHERE b.p = a.p AND b.t > a.t)"
 	)
 	c, first := clustertest.Start(t, clustertest.Options{Nodes: 3}), day.Date(2024, 1, 1)
+	c.AuditAtEnd()
 	file := func(text []byte) string {
 		path := filepath.Join(t.TempDir(), "file")
 		clustertest.Must(t, os.WriteFile(path, text, 0o600))

@@ -50,6 +50,11 @@ func newSceneWithSpares(t *testing.T, nodes, shards, replicas, spares int) *scen
 	s.Cluster, err = inject.Start(options, log)
 	clustertest.Must(t, err)
 	t.Cleanup(func() {
+		if !t.Failed() {
+			if err := s.MendAndAudit(); err != nil {
+				t.Error(err)
+			}
+		}
 		s.Cluster.Close()
 		showLogs(t, options.Dir)
 	})

@@ -28,6 +28,7 @@ func TestAFloodOfCohortJobsIsHeldBackAndAnsweredWhileUshersFail(t *testing.T) {
 		returns = "SELECT COUNT(DISTINCT a.p) FROM ward a WHERE EXISTS (SELECT 1 FROM ward b WHERE b.p = a.p AND b.t > a.t)"
 	)
 	c, first := clustertest.Start(t, clustertest.Options{Nodes: nodes, Replicas: 3}), day.Date(2024, 1, 1)
+	c.AuditAtEnd()
 	rows := []byte("p,t,x\n")
 	for i := range patients + returning {
 		rows = fmt.Appendf(rows, "%d,%s,true\n", i%patients, first+day.Day(i/patients))

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -22,6 +21,7 @@ import (
 	"ration/internal/lab/synth"
 	"ration/internal/schema"
 	"ration/internal/server/node"
+	"ration/internal/testing/audittest"
 	"ration/internal/testing/clustertest"
 )
 
@@ -31,14 +31,9 @@ func rotateKey(t *testing.T, cluster *clustertest.Cluster) (key client.ReceiptKe
 }
 
 // verifyWithBoth requires both verifiers to report this problem, or none if it is empty.
-func verifyWithBoth(t *testing.T, cluster *clustertest.Cluster, problem string, args ...string) {
+func verifyWithBoth(t *testing.T, problem string, args ...string) {
 	t.Helper()
-	args = append(args, "--json")
-	commands := []*exec.Cmd{cluster.Command(append([]string{"audit", "verify"}, args...)...)}
-	if _, err := exec.LookPath("python3"); err == nil {
-		commands = append(commands, exec.Command("python3", append([]string{"../../verifier/verify.py"}, args...)...))
-	}
-	for _, command := range commands {
+	for _, command := range audittest.Verifiers(clustertest.Binary(t), append(args, "--json")...) {
 		output, _ := command.Output() // the report says the same as the exit status
 		var report struct {
 			Valid    bool
@@ -115,10 +110,10 @@ func TestRotatingTheKeyShutsARemovedNodeOutAndChangesNoReply(t *testing.T) {
 	cluster.Run("audit", "export", "small", "--out", path("new"))
 	answers := bytes.Join(slices.Collect(maps.Values(replies)), []byte("\n"))
 	must(t, os.WriteFile(path("answers"), answers, 0o600))
-	verifyWithBoth(t, cluster, "", path("old"), "--key", name)
-	verifyWithBoth(t, cluster, audit.CodeWrongKey, path("old"), "--key", second.PublicKey)
+	verifyWithBoth(t, "", path("old"), "--key", name)
+	verifyWithBoth(t, audit.CodeWrongKey, path("old"), "--key", second.PublicKey)
 	for _, key := range []string{name, third.PublicKey} {
-		verifyWithBoth(t, cluster, "", path("new"), "--answers", path("answers"), "--earlier", path("old"), "--key", key)
+		verifyWithBoth(t, "", path("new"), "--answers", path("answers"), "--earlier", path("old"), "--key", key)
 	}
 
 	var removed node.Identity
@@ -131,7 +126,7 @@ func TestRotatingTheKeyShutsARemovedNodeOutAndChangesNoReply(t *testing.T) {
 		t.Error("the removed node's key signed for a reuse after the rotation")
 	}
 	must(t, os.WriteFile(path("forged"), signAgain(t, replies["between"], removed.ReceiptKey), 0o600))
-	verifyWithBoth(t, cluster, audit.CodeRetiredKey, path("new"), "--answers", path("forged"))
+	verifyWithBoth(t, audit.CodeRetiredKey, path("new"), "--answers", path("forged"))
 }
 
 // awaitKeyRetired waits for the rotation that follows a removal by itself.

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"ration/client"
+	"ration/internal/testing/audittest"
 	"ration/internal/testing/clustertest"
 )
 
@@ -71,13 +71,9 @@ func TestARestoreWithNoAllowanceKeepsEachSlicesBudget(t *testing.T) {
 	}
 	ask(32, http.StatusOK)
 	w.checkAudit(cluster)
-	if python, err := exec.LookPath("python3"); err == nil {
-		export := filepath.Join(t.TempDir(), "export")
-		cluster.Run("audit", "export", "visits", "--out", export)
-		if output, err := exec.Command(python, "../../verifier/verify.py", export, "--earlier", export).CombinedOutput(); err != nil {
-			t.Errorf("the second verifier says %s", output)
-		}
-	}
+	export := filepath.Join(t.TempDir(), "export")
+	cluster.Run("audit", "export", "visits", "--out", export)
+	must(t, audittest.Verify(clustertest.Binary(t), export, "--earlier", export))
 }
 
 func TestAPlanSaysWhetherItFoldsSlices(t *testing.T) {

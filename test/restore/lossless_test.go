@@ -6,12 +6,12 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 
 	"ration/client"
 	"ration/internal/privacy"
+	"ration/internal/testing/audittest"
 	"ration/internal/testing/clustertest"
 )
 
@@ -73,8 +73,5 @@ func TestWithNoAllowanceARestoreUndoesNothingThatWasSaidInAnOutage(t *testing.T)
 	w.checkAudit(cluster)
 	export := filepath.Join(t.TempDir(), "export")
 	cluster.Run("audit", "export", "visits", "--out", export)
-	cluster.Run("audit", "verify", export, "--earlier", earlier)
-	if output, err := exec.Command("python3", "../../verifier/verify.py", export, "--earlier", earlier).CombinedOutput(); err != nil {
-		t.Errorf("the second verifier says %s: %v", output, err)
-	}
+	must(t, audittest.Verify(clustertest.Binary(t), export, "--earlier", earlier))
 }

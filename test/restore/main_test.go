@@ -19,6 +19,7 @@ import (
 	"ration/internal/lab/synth"
 	"ration/internal/privacy"
 	"ration/internal/schema"
+	"ration/internal/testing/audittest"
 	"ration/internal/testing/clustertest"
 )
 
@@ -49,6 +50,7 @@ func visitsOn(days day.Range) synth.Spec {
 // start returns a cluster whose loaded days each have a cap of 1, all unlocked.
 func start(t *testing.T, options clustertest.Options) (*clustertest.Cluster, *witness) {
 	cluster := clustertest.Start(t, options)
+	cluster.AuditAtEnd()
 	visits := synth.Schema()
 	visits.Cap, visits.Unlock = privacy.Cap{Rho: privacy.One}, schema.Immediate
 	cluster.LoadVisits(visits, visitsOn(loaded))
@@ -205,7 +207,7 @@ func (w *witness) checkAudit(cluster *clustertest.Cluster) {
 	answers, export := filepath.Join(w.t.TempDir(), "answers"), filepath.Join(w.t.TempDir(), "export")
 	must(w.t, os.WriteFile(answers, lines, 0o600))
 	cluster.Run("audit", "export", "visits", "--out", export)
-	cluster.Run("audit", "verify", export, "--answers", answers)
+	must(w.t, audittest.Verify(clustertest.Binary(w.t), export, "--answers", answers))
 }
 
 // awaitShipped waits until the vault has every charge of the only shard.

@@ -181,6 +181,8 @@ type Cluster struct {
 	t         testing.TB
 	folder    *deploy.Folder
 	processes map[int]*process
+
+	isAbandoned bool
 }
 
 type process struct {

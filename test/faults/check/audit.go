@@ -8,14 +8,13 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 
-	"ration/internal/audit"
+	"ration/internal/testing/audittest"
 	"ration/test/faults/record"
 )
 
-// Folder checks a run's record, and then has a ration executable verify each
+// Folder checks a run's record, and then has both verifiers check each
 // dataset's audit export against the answers in that record.
 func Folder(dir, binary string) (Report, error) {
 	type answers struct {
@@ -60,26 +59,25 @@ func Folder(dir, binary string) (Report, error) {
 
 // audit also requires an answer for each charge.
 func (r *Report) audit(binary, dir, dataset, answers string) {
-	command := exec.Command(binary, "audit", "verify", record.Export(dir, dataset), "--json")
-	if file, err := os.Stat(answers); err != nil || file.Size() > 0 { // an empty file would be rejected
-		command.Args = append(command.Args, "--answers", answers)
-	} else if key, err := audit.FirstKey(record.Export(dir, dataset)); err == nil { // the record has it from the cluster itself
-		command.Args = append(command.Args, "--key", key)
-	}
+	export := record.Export(dir, dataset)
+	args := append(audittest.Evidence(export, answers), export, "--json")
 	if _, err := os.Stat(record.EarlierExport(dir, dataset)); err == nil {
-		command.Args = append(command.Args, "--earlier", record.EarlierExport(dir, dataset))
+		args = append(args, "--earlier", record.EarlierExport(dir, dataset))
 		r.Counts["exports under load"]++
 	}
-	var complaints bytes.Buffer
-	command.Stderr = &complaints
-	output, err := command.Output()
 	var verdict struct {
 		Valid   bool
 		Jobs    int
 		Answers struct{ Charged int }
 	}
-	if err != nil || json.Unmarshal(output, &verdict) != nil || !verdict.Valid || verdict.Jobs > verdict.Answers.Charged {
-		r.violate("audit_failed", fmt.Sprintf("%s: %v, with %d charges that no client could get an answer for: %s", dataset, err, verdict.Jobs-verdict.Answers.Charged, &complaints))
+	for _, command := range audittest.Verifiers(binary, args...) {
+		var complaints bytes.Buffer
+		command.Stderr = &complaints
+		output, err := command.Output()
+		if err != nil || json.Unmarshal(output, &verdict) != nil || !verdict.Valid || verdict.Jobs > verdict.Answers.Charged {
+			r.violate("audit_failed", fmt.Sprintf("%s, by %s: %v, with %d charges that no client could get an answer for: %s",
+				dataset, command.Args[0], err, verdict.Jobs-verdict.Answers.Charged, &complaints))
+		}
 	}
 	r.Counts["charges audited"] += verdict.Answers.Charged
 }

@@ -20,6 +20,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"ration/internal/deploy"
+	"ration/internal/testing/audittest"
 	"ration/test/faults/record"
 )
 
@@ -163,6 +164,14 @@ func (c *Cluster) Close() {
 			free()
 		}
 	}
+}
+
+// MendAndAudit ends every cut and pause, starts the stopped nodes, and has both verifiers check the cluster's own receipts.
+func (c *Cluster) MendAndAudit() error {
+	c.network.each(c.Others(), c.Others(), func(l *link) { l.cuts.Store(0) })
+	c.Signal(syscall.SIGCONT, c.Others()...)
+	c.Restart(slices.DeleteFunc(c.Others(), func(node int) bool { return c.processes[node] != nil })...)
+	return audittest.Cluster{Binary: c.Binary, Env: c.env()}.Audit(c.Dir)
 }
 
 // Restart starts stopped nodes, and does not wait for them to serve.

@@ -62,9 +62,13 @@ func (c *Cluster) Discard(node int) {
 	}
 }
 
+func (c *Cluster) env() []string {
+	return append(os.Environ(), "RATION_URL="+strings.Join(c.URLs, ","), "RATION_TOKEN="+c.Token)
+}
+
 func (c *Cluster) operate(arguments ...string) error {
 	command := exec.Command(c.Binary, arguments...)
-	command.Env = append(os.Environ(), "RATION_URL="+strings.Join(c.URLs, ","), "RATION_TOKEN="+c.Token)
+	command.Env = c.env()
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("ration %s: %w: %s", strings.Join(arguments, " "), err, output)
 	}
