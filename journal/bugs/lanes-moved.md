@@ -15,5 +15,15 @@ Where the sum is less than three times the dearest slab, the jitter is shorter t
 
 **The test** is `TestTheJitterCoversOneLaneOfEveryTier` in `internal/store/slabstore`.
 
-**A second reading found point 1 false for [derived slabs](../derived-slabs.md),** where a patient's lane follows from earlier loads, so that neighbours drift apart. `seat` and `reseat` ran on 60,000 patients with and without one, in equal shapes, for three seeds.
-After a whole build, 10 or 11 patients differed in their tier. After 12 derivations 22 to 28 did, and after 60, 148 to 171, whose lanes had 4 to 5 times the slots. Their effects have both signs, but no bound is argued. **This is not mended,** and `TestKnownOnePatientMovesManyLanesOfATierAfterManyLoads` in `internal/lanes/slab` shows it.
+## Derived slabs drifted
+
+**A second reading found point 1 false for [derived slabs](../derived-slabs.md).** Patients kept any lane that they still fitted, so a patient's tier followed from earlier loads, and neighbours drifted apart.
+Of 60,000 patients with and without one more, 10 or 11 differed in their tier after a whole build, 22 to 28 after 12 derivations, and 148 to 171 after 60. The days in a lane's empty slots were copied too, and so recalled the tiers that it had had.
+
+**The rule.** All that a derived lane holds follows from its patient's present rows, its tier, public numbers and fresh random bits. And each patient has the tier that a whole build would give them.
+
+1. One function ranks the patients for both kinds of build. A derivation only chooses among the lanes of the tier which that rank falls in.
+2. An empty slot's day is the lesser of the lane's first day and one that rises evenly through the kept days. Which days are kept is public.
+3. Whether a build derives is public, so two neighbours' slabs are of the same kind. Their tiers then hold the same lanes, in another order, but for one patient who enters and one who leaves. The shift adds up over lanes, so their order does not matter.
+
+**Tests.** `TestOnePatientMovesOneLaneOfATierAfterAnyNumberOfLoads` and `TestADerivedLanesDaysRecallNoEarlierTier`, in `internal/lanes/slab`.
