@@ -15,7 +15,7 @@ A job on the newest day pins the last load, and that state needed [a whole build
 
 A night's load changes only a table's last segments. A segment's name is the hash of its bytes, so a set notes the names that it was built from. A later build *keeps* the first segments whose names are the same, whatever the loads were.
 It decodes only the rest. Each lane's kept rows are copied from the earlier planes, moved up by the number of rows that the lane has gained. The lanes of a word that move equally far take one loop.
-Patients keep their lanes unless they no longer fit, or a taller patient needs the lane. Empty slots get new random bits, so no bit of a removed row is left. A table that keeps under two thirds of its segments is built as before.
+Patients keep their lanes unless a whole build would give them [another tier](bugs/lanes-moved.md#derived-slabs-drifted). Empty slots get new random bits, so no bit of a removed row is left. A table that keeps under two thirds of its segments is built as before.
 
 ## What its time can show
 
@@ -76,7 +76,7 @@ On a quiet Zen 3 the slowest job of a night took 3.5, 3.5 and 3.4 s before, and 
 That wait is two builds of about 0.95 s, and one's ticks. A build takes 1.4 times its allowance, since the jobs that the last one released share its cores. Touching its fresh pages adds 0.02 to 0.7 s, which writing into
 the set before the last would save. That set's bits could then outlast an erasure, so it was not tried.
 
-A second reading found no hole in the overlap. It found that derivations [move more patients than a job's jitter allows for](bugs/lanes-moved.md), with or without these changes.
+A second reading found no hole in the overlap. It found that derivations [moved more patients than a job's jitter allows for](bugs/lanes-moved.md), with or without these changes. That is mended.
 
 ## What stood in the way of 2 s in 0.6.0
 

@@ -26,4 +26,6 @@ Of 60,000 patients with and without one more, 10 or 11 differed in their tier af
 2. An empty slot's day is the lesser of the lane's first day and one that rises evenly through the kept days. Which days are kept is public.
 3. Whether a build derives is public, so two neighbours' slabs are of the same kind. Their tiers then hold the same lanes, in another order, but for one patient who enters and one who leaves. The shift adds up over lanes, so their order does not matter.
 
-**Tests.** `TestOnePatientMovesOneLaneOfATierAfterAnyNumberOfLoads` and `TestADerivedLanesDaysRecallNoEarlierTier`, in `internal/lanes/slab`.
+**It costs** nothing that could be measured. Over 100 nights of 300,000 patients in `BenchmarkNights`, deriving and seating took 5.7 s of a busy processor twice, against 6.1 and 5.9 before. A night changes 2,300 lanes, where it changed 1,300.
+
+**Tests.** Both failed without the fix: `TestOnePatientMovesOneLaneOfATierAfterAnyNumberOfLoads` and `TestADerivedLanesDaysRecallNoEarlierTier`, in `internal/lanes/slab`.

@@ -2,9 +2,12 @@ package slab
 
 import (
 	"flag"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"ration/internal/cohort"
 	"ration/internal/day"
 	"ration/internal/lab/bench"
 	"ration/internal/lab/synth"
@@ -76,4 +79,53 @@ func BenchmarkHealth(b *testing.B) {
 	}
 	b.Run("decoded", run(inMemory))
 	b.Run("segments", run(inMemory.Source))
+}
+
+// BenchmarkNights derives slabs after each further day of a thousand, in a shape that grows.
+func BenchmarkNights(b *testing.B) {
+	random, tables := rand.New(rand.NewPCG(0, 1)), oneTable(b)
+	rates, had := make([]float64, *benchmarkPatients), make([]int, *benchmarkPatients)
+	for patient := range rates {
+		rates[patient] = min(.08, math.Exp(-5+1.1*random.NormFloat64()))
+	}
+	var earlier *Earlier
+	moved, days := 0, 0
+	load := func(newDays int) {
+		b.StopTimer()
+		added := make(cohort.Memory, 1)
+		for range newDays {
+			for patient, rate := range rates {
+				if random.Float64() < rate && had[patient] < driftHeights[0] {
+					added[0] = append(added[0], cohort.Row{Patient: uint32(patient), Day: someDay + day.Day(days), Codes: []uint32{1}})
+					had[patient]++
+				}
+			}
+			days++
+		}
+		l := NewLayout(tables, day.Range{First: someDay, Last: someDay + 2000})
+		tiers, _ := roomyShape(had)
+		source, slabs := withPatients{Memory(l, added), len(had)}, newSlabs(l, tiers)
+		_, words := Words(l, tiers)
+		builder := Builder{Layout: l, Shape: tiers, Sources: []Source{source}, Cores: 1, Do: unpaused, Words: make([]uint64, words), Earlier: earlier}
+		builder.Place = func(_, slab int, fill Fill) error { return fill(slabs[slab].Planes) }
+		counts, err := Count(l, source)
+		if b.StartTimer(); err == nil {
+			err = builder.Build(counts)
+		}
+		if err != nil {
+			b.Fatal(err)
+		}
+		for lane := 0; earlier != nil && lane < min(len(earlier.Seats), len(builder.Seats)); lane++ {
+			if earlier.Seats[lane] != builder.Seats[lane] {
+				moved++
+			}
+		}
+		earlier = &Earlier{Slabs: slabs, Seats: builder.Seats, KeptDays: []int{days}}
+	}
+	load(1000)
+	b.ResetTimer()
+	for range b.N {
+		load(1)
+	}
+	b.ReportMetric(float64(moved)/float64(b.N), "moves/op")
 }

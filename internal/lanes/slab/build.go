@@ -1,16 +1,12 @@
 package slab
 
 import (
-	"errors"
 	"slices"
 
 	"ration/internal/cohort"
 	"ration/internal/lanes/circuit"
 	"ration/internal/lanes/shape"
 )
-
-// ErrNoRoom says that a shape lacks a lane that is tall enough for some patient.
-var ErrNoRoom = errors.New("the slabs have no room for a patient")
 
 // Build returns slabs of a shape, in its order, with all of a source's rows. The counts are that source's.
 // The seed decides the bits of the empty slots. It is a Builder that has one core, and all the memory that it wants.
@@ -49,67 +45,6 @@ func FromMemory(l *Layout, rows cohort.Memory, heights []int, seed [32]byte) ([]
 	copy(tier.Heights, heights)
 	tier.Slabs = max((patients+circuit.Lanes-1)/circuit.Lanes, 1)
 	return Build(l, source, counts, shape.Shape{tier}, seed)
-}
-
-func (l *Layout) needsLane(rows []int) bool {
-	for table, count := range rows {
-		if count > 0 && !l.Tables[table].IsUndated() {
-			return true
-		}
-	}
-	return false
-}
-
-// seat returns the patient of each lane of each slab, until all have one. Those who need the tallest slabs come first.
-func seat(l *Layout, counts Counts, tiers shape.Shape, proceed func() bool) ([]uint32, error) {
-	// No list grows here, since that is a step which can't pause, and whose length would follow the rows.
-	lowest, next := make([]int8, counts.Patients()), make([]int, len(tiers)+1)
-	for patient := range paced(len(lowest), proceed) {
-		rows := counts.Of(patient)
-		if lowest[patient] = -1; !l.needsLane(rows) {
-			continue
-		}
-		if lowest[patient] = int8(lowestTier(rows, tiers)); lowest[patient] < 0 {
-			return nil, ErrNoRoom
-		}
-		next[lowest[patient]+1]++
-	}
-	lanes := 0
-	for i, tier := range tiers {
-		if next[i+1], lanes = next[i+1]+next[i], lanes+tier.Slabs*circuit.Lanes; next[i+1] > lanes {
-			return nil, ErrNoRoom
-		}
-	}
-	seated := make([]uint32, lanes)[:next[len(tiers)]]
-	for patient := range paced(len(lowest), proceed) {
-		if tier := lowest[patient]; tier >= 0 {
-			seated[next[tier]] = uint32(patient)
-			next[tier]++
-		}
-	}
-	return seated, nil
-}
-
-// lowestTier returns the last tier that has room for a patient's rows, or -1.
-func lowestTier(rows []int, tiers shape.Shape) int {
-	if tooLow := slices.IndexFunc(tiers, func(tier shape.Tier) bool { return !fits(rows, tier.Heights) }); tooLow >= 0 {
-		return tooLow - 1
-	}
-	return len(tiers) - 1
-}
-
-// lanesOf returns the seats of the slabs from first up to end.
-func lanesOf(seats []uint32, first, end int) []uint32 {
-	return seats[min(first*circuit.Lanes, len(seats)):min(end*circuit.Lanes, len(seats))]
-}
-
-func fits(rows, heights []int) bool {
-	for table, count := range rows {
-		if count > heights[table] {
-			return false
-		}
-	}
-	return true
 }
 
 // newSlabs returns slabs of zeros. Each column of all of them is one stretch of memory, which a job reads in order.

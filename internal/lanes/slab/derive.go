@@ -7,11 +7,7 @@ import (
 	"slices"
 
 	"ration/internal/lanes/circuit"
-	"ration/internal/lanes/shape"
 )
-
-// nobody is the patient of a lane that is free.
-const nobody = math.MaxUint32
 
 // wordsPerPause are moved between two chances to pause.
 const wordsPerPause = 4096
@@ -110,61 +106,6 @@ func atLeast(plane circuit.Plane, row, word, number int) uint64 {
 	return lanes
 }
 
-// reseat returns the patient of each lane, or nobody. Patients stay where they were if they still fit, unless a taller one needs the lane.
-func (e *Earlier) reseat(l *Layout, counts Counts, tiers shape.Shape, proceed func() bool) ([]uint32, error) {
-	var tierOf []int // by slab
-	for i, tier := range tiers {
-		tierOf = append(tierOf, slices.Repeat([]int{i}, tier.Slabs)...)
-	}
-	// lowest has the last tier that each patient fits, or -1 if they need no lane.
-	lowest, rows := make([]int8, counts.Patients()), make([]int, len(l.Tables))
-	for patient := range paced(len(lowest), proceed) {
-		for table, count := range counts.Of(patient) {
-			rows[table] = count + e.kept[patient*len(rows)+table].count()
-		}
-		if lowest[patient] = -1; l.needsLane(rows) {
-			if lowest[patient] = int8(lowestTier(rows, tiers)); lowest[patient] < 0 {
-				return nil, ErrNoRoom
-			}
-		}
-	}
-	seats, stays := slices.Repeat([]uint32{nobody}, len(tierOf)*circuit.Lanes), make([]bool, len(lowest))
-	for lane := range paced(min(len(e.Seats), len(seats)), proceed) {
-		if patient := e.Seats[lane]; patient != nobody && int(patient) < len(lowest) && int(lowest[patient]) >= tierOf[lane/circuit.Lanes] {
-			seats[lane], stays[patient] = patient, true
-		}
-	}
-	moving := make([][]uint32, len(tiers))
-	for patient := range paced(len(lowest), proceed) {
-		if tier := lowest[patient]; tier >= 0 && !stays[patient] {
-			moving[tier] = append(moving[tier], uint32(patient))
-		}
-	}
-	lanes := 0
-	for i, tier := range tiers {
-		lanes += tier.Slabs * circuit.Lanes
-		left := moving[i]
-		for _, displaces := range []bool{false, true} {
-			for back := range paced(lanes, proceed) {
-				if len(left) == 0 {
-					break
-				}
-				lane := lanes - 1 - back
-				if other := seats[lane]; other != nobody && displaces && int(lowest[other]) > i {
-					moving[lowest[other]] = append(moving[lowest[other]], other)
-				} else if other != nobody {
-					continue
-				}
-				seats[lane], left = left[0], left[1:]
-			}
-		}
-		if len(left) > 0 {
-			return nil, ErrNoRoom
-		}
-	}
-	return seats, nil
-}
-
 // A route leads from the lanes of one word of an earlier slab to those of one word of a new slab.
 type route struct {
 	slab, fromWord, toWord int
@@ -187,7 +128,6 @@ type derivation struct {
 	added  [circuit.Lanes][]uint64 // the packed rows that follow each lane's kept ones
 	// By row, the lanes that have any real row there, and those that have an added one.
 	isReal, isAdded []circuit.Vector
-	keepsNone       circuit.Vector
 }
 
 // derive is fill for a table whose first rows are kept.
@@ -243,7 +183,6 @@ func (d *derivation) lay(patients []uint32, proceed func() bool) error {
 			return ErrStopped
 		}
 		if first == end {
-			d.keepsNone[word] |= bit
 			continue
 		}
 		from := int(earlierLanes[lane])
@@ -262,16 +201,13 @@ func (d *derivation) lay(patients []uint32, proceed func() bool) error {
 	return nil
 }
 
-// write overwrites the plane of one field. A kept lane's days come with those of its empty slots. No other bit outlasts its row.
+// write overwrites the plane of one field. No bit outlasts its row.
 func (d *derivation) write(plane circuit.Plane, field int, random *filler, proceed func() bool) error {
 	position, isDay, moved := d.rows.fields[field].Position, field == 0, 0
 	for bit := range plane.Bits {
 		to := plane.Vectors[bit*plane.Rows:][:plane.Rows]
 		clear(to)
 		for _, s := range d.shifts {
-			if isDay {
-				s.first = max(0, -s.rise)
-			}
 			from := d.Slabs[s.slab].Planes[position]
 			s.copy(to[s.first:s.end], from.Vectors[bit*from.Rows+s.rise+s.first:])
 			if moved += s.end - s.first; moved > wordsPerPause {
@@ -281,7 +217,7 @@ func (d *derivation) write(plane circuit.Plane, field int, random *filler, proce
 			}
 		}
 		if isDay {
-			d.finishDays(to, bit)
+			d.keepOnlyRows(to)
 		} else {
 			d.finishColumn(to, random)
 		}
@@ -301,6 +237,9 @@ func (d *derivation) write(plane circuit.Plane, field int, random *filler, proce
 			return ErrStopped
 		}
 	}
+	if isDay {
+		return d.dateEmptySlots(plane, proceed)
+	}
 	return nil
 }
 
@@ -312,15 +251,50 @@ func (s *shift) copy(to, from []circuit.Vector) {
 	}
 }
 
-// finishDays clears the added rows' slots. The empty slots of a lane that keeps no row get days that rise evenly through the kept days.
-func (d *derivation) finishDays(vectors []circuit.Vector, bit int) {
-	step := uint64(d.KeptDays[d.rows.table]) << 32 / uint64(max(1, len(vectors)))
+// keepOnlyRows clears the slots that have no kept row.
+func (d *derivation) keepOnlyRows(vectors []circuit.Vector) {
 	for row := range vectors {
-		vector, isAdded, rising := &vectors[row], &d.isAdded[row], -(uint64(row) * step >> (32 + bit) & 1)
+		vector, isReal, isAdded := &vectors[row], &d.isReal[row], &d.isAdded[row]
 		for i := range vector {
-			vector[i] = (vector[i] | rising&d.keepsNone[i]) &^ isAdded[i]
+			vector[i] &= isReal[i] &^ isAdded[i]
 		}
 	}
+}
+
+// dateEmptySlots gives them days that rise evenly through the kept days, and stop at that of their lane's first row.
+// Their earlier days would show which tiers a patient has had. See journal/bugs/lanes-moved.md.
+func (d *derivation) dateEmptySlots(days circuit.Plane, proceed func() bool) error {
+	first := circuit.Plane{Rows: 1, Bits: days.Bits, Vectors: make([]circuit.Vector, days.Bits)}
+	for bit := range first.Vectors {
+		lanes := &first.Vectors[bit]
+		for i := range lanes {
+			lanes[i] = math.MaxUint64
+		}
+		for row := days.Rows - 1; row >= 0; row-- {
+			vector, isReal := days.At(row, bit), &d.isReal[row]
+			for i := range lanes {
+				lanes[i] = lanes[i]&^isReal[i] | vector[i]
+			}
+		}
+		proceed()
+	}
+	for row := range days.Rows {
+		rising := row * d.KeptDays[d.rows.table] / days.Rows
+		var rises circuit.Vector
+		for i := range rises {
+			rises[i] = atLeast(first, 0, i, rising)
+		}
+		for bit := range first.Vectors {
+			vector, isReal, stopped, set := days.At(row, bit), &d.isReal[row], &first.Vectors[bit], -uint64(rising>>bit&1)
+			for i := range vector {
+				vector[i] |= (set&rises[i] | stopped[i]&^rises[i]) &^ isReal[i]
+			}
+		}
+		if !proceed() {
+			return ErrStopped
+		}
+	}
+	return nil
 }
 
 // finishColumn clears the added rows' slots, and gives the empty ones new random bits.

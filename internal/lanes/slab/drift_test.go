@@ -6,6 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"ration/internal/cohort"
+	"ration/internal/day"
+	"ration/internal/lanes/circuit"
 	"ration/internal/lanes/shape"
 	"ration/internal/schema"
 )
@@ -43,12 +46,9 @@ func mostMoved(seats [2][]uint32, tierOf []int) int {
 }
 
 // A job's jitter allows for one lane of each tier. See journal/bugs/lanes-moved.md.
-func TestKnownOnePatientMovesManyLanesOfATierAfterManyLoads(t *testing.T) {
-	table, err := schema.Parse([]byte("{name: v, cap: {rho: 1}, unit: {column: p, rows_per_day: 1, protect: day}, day: {column: d}, columns: {a: {type: boolean}}}"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	layout, goOn := &Layout{Tables: []*schema.Schema{table}}, func() bool { return true }
+func TestOnePatientMovesOneLaneOfATierAfterAnyNumberOfLoads(t *testing.T) {
+	var err error
+	layout, goOn := &Layout{Tables: oneTable(t)}, func() bool { return true }
 	random, rows, rates := rand.New(rand.NewPCG(0, 1)), make([]int, 60000), make([]float64, 60000)
 	for patient := range rows {
 		rates[patient] = min(.3, math.Exp(-5+1.1*random.NormFloat64()))
@@ -56,7 +56,6 @@ func TestKnownOnePatientMovesManyLanesOfATierAfterManyLoads(t *testing.T) {
 	}
 	rows[0], rates[0] = 190, 0
 	var seats [2][]uint32 // without patient 0, and with
-	moved := 0
 	for load := range 61 {
 		tiers, tierOf := roomyShape(rows)
 		for copies, earlier := range seats {
@@ -70,8 +69,8 @@ func TestKnownOnePatientMovesManyLanesOfATierAfterManyLoads(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if moved = mostMoved(seats, tierOf); load == 0 && moved > 1 {
-			t.Fatalf("a whole build moves %d lanes of one tier", moved)
+		if moved := mostMoved(seats, tierOf); moved > 1 {
+			t.Fatalf("after %d loads, one patient moves %d lanes of one tier", load, moved)
 		}
 		for patient, rate := range rates {
 			if random.Float64() < rate {
@@ -79,8 +78,43 @@ func TestKnownOnePatientMovesManyLanesOfATierAfterManyLoads(t *testing.T) {
 			}
 		}
 	}
-	if moved <= 1 {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
+}
+
+func oneTable(t testing.TB) []*schema.Schema {
+	table, err := schema.Parse([]byte("{name: v, cap: {rho: 1}, unit: {column: p, rows_per_day: 1, protect: day}, day: {column: d}, columns: {a: {type: boolean}}}"))
+	if err != nil {
+		t.Fatal(err)
 	}
-	t.Skipf("KNOWN BUG: after 60 loads, one patient moves %d lanes of one tier", moved)
+	return []*schema.Schema{table}
+}
+
+func TestADerivedLanesDaysRecallNoEarlierTier(t *testing.T) {
+	l := NewLayout(oneTable(t), day.Range{First: someDay, Last: someDay + 60})
+	rows := cohort.Memory{{{Patient: 0, Day: someDay + 40, Codes: []uint32{1}}}}
+	derivedFrom := func(height int) []circuit.Vector {
+		earlier, err := FromMemory(l, rows, []int{height}, [32]byte{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		tiers, source := shape.Shape{{Heights: []int{20}, Slabs: 1}}, withPatients{Memory(l, cohort.Memory{nil}), 1}
+		slabs := newSlabs(l, tiers)
+		_, words := Words(l, tiers)
+		b := Builder{
+			Layout: l, Shape: tiers, Sources: []Source{source}, Cores: 1, Do: unpaused, Words: make([]uint64, words),
+			Earlier: &Earlier{Slabs: earlier, Seats: []uint32{0}, KeptDays: []int{50}},
+			Place:   func(_, _ int, fill Fill) error { return fill(slabs[0].Planes) },
+		}
+		counts, err := Count(l, source)
+		if err == nil {
+			err = b.Build(counts)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		checkSlabs(t, l, slabs, rows)
+		return slabs[0].Planes[l.Day(0).Position].Vectors
+	}
+	if !slices.Equal(derivedFrom(3), derivedFrom(30)) {
+		t.Error("the days of the empty slots show how tall the lane was before")
+	}
 }
