@@ -40,6 +40,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Less work for a scan in lanes](shorter-scans.md)
 - [Scans on every core of a small machine](cores-for-scans.md)
 - [Builds of slabs on a busy node](busy-builds.md)
+- [Can a reserve pay for overruns?](paying-for-overruns.md)
 - [Slabs for an erasure, before its commit](foreseen-erasures.md)
 - [A join to the span that holds a date](one-row-for-each-patient.md)
 - [Statistics of a study](statistics.md)

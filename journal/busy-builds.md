@@ -23,8 +23,7 @@ Whether a seat rests follows from requests alone, and it rests alike in its work
 2. **All work that is long is on a seat.** The loops over the patients' numbers were not, so their stalls counted. They were 30% of a build's longest path on the standard mix's visits, which have 3 million numbers in a bucket.
 3. **The allowance has a part that seats can't divide,** for those loops and for a single segment. A bucket with few slots for each number gets few seats. Segments are dealt to the seats by their size, since data grows with the years.
 4. **Fresh pages are touched before the allowance begins.** How many they are follows from the shape, so that time needs no hiding. It was up to half of the work, and the least even part.
-5. **An overrun raises the allowance** of that bucket's later builds of the same kind, by the factor that it has just shown. That is halved after each week without one. So a slow disk or processor shows about once a week, and not at each load.
-   A restart forgets it.
+5. **An overrun raises the allowance** of that bucket's later builds of the same kind, by the factor that it has just shown. That is halved after each week without one, and [later more seldom](paying-for-overruns.md#what-was-kept). So a slow disk or processor does not show at each load.
 
 ### A second reading
 

@@ -26,6 +26,7 @@ func (n *node) openSegments(memory *scanning.Memory, started <-chan struct{}) (*
 		Spared: n.ledger.Spared, Admission: n.admission, Memory: memory, Started: started, Logger: n.logger,
 		Leads:     n.survey.LeadsCatalog,
 		OldestPin: n.lastingPin,
+		SlackFile: "overruns.json",
 	})
 }
 

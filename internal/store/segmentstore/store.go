@@ -80,6 +80,8 @@ type Config struct {
 	Catalog Catalog
 	Vault   vault.Link // is used only once the catalog has a vault
 	Logger  *slog.Logger
+	// SlackFile is that of slabstore.Config.
+	SlackFile string
 	// OldestPin returns a version of the catalog. Each job on the days whose answer may still have to be computed,
 	// also after a restore, reads its days as they were at that version or a later one.
 	OldestPin func(ctx context.Context, dataset *catalog.Dataset, days day.Range) (uint64, error)
@@ -182,6 +184,7 @@ func open(config Config, limits limits) (*Store, error) {
 	s.slabs = slabstore.New(slabstore.Config{
 		Disk: config.Disk, Dir: config.Dir, CheckRoom: func(sizeBytes int) error { return s.checkRoom(sizeBytes, halfReserve) }, Patience: limits.stalled,
 		Admission: config.Admission, Memory: config.Memory, Progress: &s.progress, Logger: config.Logger, ShowsBuildTime: limits.showsBuildTime,
+		SlackFile: config.SlackFile,
 	})
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.steering.Store(new(steering))

@@ -170,9 +170,7 @@ func (b *site) run(seats, words int, nearsEnd func()) (allowances int, _ error) 
 		return 0, err
 	}
 	if b.crew = s.newCrew(seats); !s.config.ShowsBuildTime {
-		s.mutex.Lock()
-		b.crew.Allowance = b.allowance(seats, words) * time.Duration(s.slack[b.kind()].factor())
-		s.mutex.Unlock()
+		b.crew.Allowance = b.allowance(seats, words) * time.Duration(s.slack.factor(b.kind()))
 		defer time.AfterFunc(b.crew.Allowance-overlap, nearsEnd).Stop()
 	}
 	err = b.crew.Run(s.ctx, func() error { return b.fill(unsafe.Slice((*uint64)(unsafe.Pointer(unsafe.SliceData(working))), words)) })

@@ -65,6 +65,8 @@ type Config struct {
 	Disk vfs.FS
 	// Dir is where files are made. Each loses its name at once, so none outlasts the process.
 	Dir string
+	// SlackFile, if set, keeps the raised allowances of builds through a restart.
+	SlackFile string
 	// CheckRoom fails if the disk should not take a file of this size.
 	CheckRoom func(sizeBytes int) error
 	Patience  time.Duration // for a read that makes no progress
@@ -110,6 +112,7 @@ type Store struct {
 	seats    *semaphore.Weighted
 	machines machines
 	marks    *marks
+	slack    *slack
 	leisure  scanning.Leisure
 	reader   scanning.Reader[*piece, struct{}]
 
@@ -121,7 +124,6 @@ type Store struct {
 	sets   map[Bucket][]*Set
 	builds map[State]*build // under way, or lately ended
 	faults map[Bucket]fault
-	slack  slack
 	// foreseen has the sets of trials.
 	foreseen map[Bucket]*Set
 	// leaving has the sets that were dropped, until their last user lets go.
@@ -163,7 +165,7 @@ type Status struct {
 func New(config Config) *Store {
 	s := &Store{
 		config: config, seats: semaphore.NewWeighted(int64(config.Admission.Cores.Count())),
-		sets: map[Bucket][]*Set{}, builds: map[State]*build{}, faults: map[Bucket]fault{}, slack: slack{}, foreseen: map[Bucket]*Set{}, leaving: map[*Set]bool{},
+		sets: map[Bucket][]*Set{}, builds: map[State]*build{}, faults: map[Bucket]fault{}, slack: openSlack(config.SlackFile), foreseen: map[Bucket]*Set{}, leaving: map[*Set]bool{},
 	}
 	s.leisure.Cores, s.marks = config.Admission.Cores, newMarks(config.Memory)
 	s.reader.Patience, s.machines.mostIdleBytes = config.Patience, config.Memory.Limit()/idleMachineParts
@@ -389,6 +391,10 @@ const (
 
 // Sweep drops the sets that are no longer worth their room.
 func (s *Store) Sweep(fateOf func(State) Fate) {
+	s.slack.age(time.Now())
+	if err := s.slack.save(); err != nil {
+		s.config.Logger.Warn("cannot store the raised allowances of builds", "error", err)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for state, b := range s.builds {
@@ -397,7 +403,6 @@ func (s *Store) Sweep(fateOf func(State) Fate) {
 		}
 	}
 	maps.DeleteFunc(s.faults, func(_ Bucket, f fault) bool { return time.Since(f.at) >= 2*failurePause })
-	s.slack.age(time.Now())
 	for b, set := range s.foreseen {
 		if fateOf(set.state) != Keep || time.Since(set.usedAt) > foreseenLife {
 			s.dropForeseen(b)
