@@ -148,6 +148,8 @@ func TestAViewIsShownOnlyIfItNamesNothingHidden(t *testing.T) {
 	const labs = "SELECT patient FROM labs WHERE patient IN "
 	for want, definitions := range map[bool][]string{
 		false: {
+			"SELECT patient FROM visits WINDOW w AS (PARTITION BY patient ORDER BY risk = 1)",
+			"SELECT patient, ROW_NUMBER() OVER w AS n FROM visits WINDOW w AS (PARTITION BY risk), w AS (PARTITION BY patient)",
 			"SELECT patient FROM visits WHERE risk = 1",
 			"SELECT patient FROM notes",
 			labs + "(SELECT patient FROM visits WHERE risk = 1)",
@@ -162,6 +164,7 @@ func TestAViewIsShownOnlyIfItNamesNothingHidden(t *testing.T) {
 			"SELECT sex, COUNT(*) FROM visits GROUP BY sex",
 			"WITH unused AS (SELECT 1 FROM visits WHERE age = 1) SELECT patient FROM labs WHERE risk = 1",
 			labs + "(SELECT patient FROM visits WHERE labs.risk = 1)",
+			"SELECT patient, COUNT(*) AS n FROM visits GROUP BY patient WINDOW w AS (PARTITION BY patient ORDER BY MAX(age))",
 		},
 	} {
 		for _, sql := range definitions {

@@ -15,8 +15,10 @@
 
 **Why names, and not normal forms.** A normal form drops whatever no answer depends on, such as an unused select item, but the text keeps it. A name of a hidden column can't resolve to that column once it is gone, so the two lists differ. Hidden columns are stand-ins with no values during this, so the outcome says nothing of their codes.
 
-**What is left.** Comments in a definition are shown, and so is a `WINDOW` clause that no call uses.
+**What is left.** Comments in a definition are shown.
 
 **Cost.** A user with a hidden column in a query's tables has its views bound twice more. For that user, a view with any fault is denied, since the fault could hide later names.
 
 **Tests.** `TestAViewIsShownOnlyIfItNamesNothingHidden` in `internal/query`, and `test/known/mended/hidden-vocabulary-table-is-listed-and-its-views-shown.py`.
+
+**A tester of the clients then found one more place,** of about 45 that were tried: a `WINDOW` that no call uses, which the parser dropped. Its terms are now resolved too. The same test has it, and failed without that.

@@ -272,7 +272,7 @@ func (p *parser) selection() *Select {
 	if p.accept("having") {
 		s.Having = p.expr(lowest)
 	}
-	p.namedWindows()
+	s.Windows = p.namedWindows()
 	p.windows = outerWindows
 	return s
 }

@@ -54,6 +54,8 @@ type Select struct {
 	GroupBy    []*Expr
 	Sets       [][]int // of indexes in GroupBy; nil without ROLLUP, CUBE or GROUPING SETS
 	Having     *Expr
+	// Windows are those of the WINDOW clause. Each call that names one has a copy.
+	Windows []*Window
 
 	OrderBy     []Order
 	Limit, Skip int // Limit is NoLimit if there is none

@@ -67,7 +67,7 @@ func (p *parser) frameEnd() int {
 }
 
 // namedWindows reads a WINDOW clause, if one follows, and completes each window of this SELECT that names another.
-func (p *parser) namedWindows() {
+func (p *parser) namedWindows() (defined []*Window) {
 	var named map[string]*Window
 	if p.accept("window") {
 		named, p.flat = map[string]*Window{}, false
@@ -76,12 +76,13 @@ func (p *parser) namedWindows() {
 			p.expect("as")
 			w := p.window()
 			w.complete(named)
-			named[name] = w
+			named[name], defined = w, append(defined, w)
 		})
 	}
 	for _, w := range p.windows {
 		w.complete(named)
 	}
+	return defined
 }
 
 func (w *Window) complete(named map[string]*Window) {

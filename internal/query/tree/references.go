@@ -45,7 +45,20 @@ func (r *references) read(common *syntax.Common) {
 	}
 }
 
-// ReferencesIn resolves every name in some views, also those in a WITH query that nothing reads, which Bind skips.
+// referToWindows notes the names in a WINDOW clause, which no call may use. It leaves the SELECT as it was.
+func (k *selectBinder) referToWindows(s *syntax.Select) {
+	if k.references == nil {
+		return
+	}
+	aside := &selectBinder{binder: k.binder, Result: k.Result, scope: k.scope}
+	for _, window := range s.Windows {
+		for _, term := range slices.Concat(window.Partition, SortKeys(window.Order)) {
+			aside.resolve(term, anyValue)
+		}
+	}
+}
+
+// ReferencesIn resolves every name in some views, also those in a WITH query or a window that nothing reads, which Bind skips.
 func ReferencesIn(views []*syntax.Common, dataset *schema.Dataset, rules *expr.Rules, spent func(steps int)) []Reference {
 	b, found := newBinder(dataset, rules, spent), &references{unread: slices.Clone(views)}
 	for b.references = found; len(found.unread) > 0; {

@@ -105,6 +105,7 @@ func (b *binder) newBlock(s *syntax.Select, outer *scope) *selectBinder {
 		k.distinctOn = append(k.distinctOn, k.term(e))
 	}
 	k.bindOrder(s)
+	k.referToWindows(s)
 	return k
 }
 
