@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"ration/internal/testing/audittest"
 	"ration/internal/testing/clustertest"
 	"ration/test/faults/check"
 	"ration/test/faults/inject"
@@ -33,7 +34,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	clustertest.Must(t, os.Rename(exports[1], exports[0]))
 	report, err = check.Folder(options.Dir, options.Binary)
 	clustertest.Must(t, err)
-	if report.Violations["audit_failed"] != 2 {
+	if report.Violations["audit_failed"] != 2*len(audittest.Verifiers(options.Binary)) {
 		t.Errorf("a wrong export and a missing one gave %v", report.Violations)
 	}
 }

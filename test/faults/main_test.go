@@ -33,6 +33,8 @@ type scene struct {
 	status  client.Status // from before any fault
 	// finish waits for the cluster to heal, resolves every job and checks the record.
 	finish func()
+	// hasLostCharges says that the last audit must report some.
+	hasLostCharges bool
 }
 
 // newScene loads a run of days for each shard, and three days of the next run.
@@ -51,7 +53,7 @@ func newSceneWithSpares(t *testing.T, nodes, shards, replicas, spares int) *scen
 	clustertest.Must(t, err)
 	t.Cleanup(func() {
 		if !t.Failed() {
-			if err := s.MendAndAudit(); err != nil {
+			if err := s.MendAndAudit(s.hasLostCharges); err != nil {
 				t.Error(err)
 			}
 		}

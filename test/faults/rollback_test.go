@@ -20,6 +20,7 @@ import (
 // copied, so both histories of that shard begin with an election at the same entry.
 func TestARollbackOnSeveralShardsLosesNoPartOfAnyCharge(t *testing.T) {
 	s := newScene(t, 3, 3, 3)
+	s.hasLostCharges = true
 	s.Kill(2, 3)
 	restore, restoreMemory := s.Copy(2), clustertest.CopyMemory(t, filepath.Join(s.Dir, "config", "node2"))
 	s.Restart(2)

@@ -55,6 +55,7 @@ func TestMachinesThatBootInAnOutageServeNoOldCopy(t *testing.T) {
 func TestANodeWhoseCatalogIsFencedAcceptsNoToken(t *testing.T) {
 	t.Parallel()
 	cluster, _ := start(t, clustertest.Options{Vault: "file://" + t.TempDir()})
+	cluster.EndsBroken = true
 	ann, err := cluster.Admin.AddUser(t.Context(), client.NewUser{Name: "ann", Roles: []string{"analyst"}})
 	must(t, err)
 	each(nodes, cluster.Kill)
@@ -109,6 +110,7 @@ func TestMachinesThatBootInAnOutageServeOnAnOperatorsWord(t *testing.T) {
 func TestANodeThatBootsChecksItsCatalogAgainstTheVault(t *testing.T) {
 	t.Parallel()
 	cluster, _ := start(t, clustertest.Options{Vault: "file://" + t.TempDir()})
+	cluster.EndsBroken = true
 	cluster.AwaitMerged(1)
 	time.Sleep(2 * time.Second) // for the copy to get the last change
 	each(nodes, cluster.Kill)

@@ -53,6 +53,7 @@ func TestARestartedCatalogRevokesAndErasesAndTakesNoNewDay(t *testing.T) {
 func TestLateDisksYieldToARestartedCatalogWhichRepeatsTheirRevocation(t *testing.T) {
 	t.Parallel()
 	cluster, _ := start(t, clustertest.Options{})
+	cluster.EndsBroken = true
 	cluster.Run("user", "add", "ann", "--role", "analyst")
 	cluster.AwaitHealthy()
 	cluster.Kill(1)

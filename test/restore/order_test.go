@@ -71,6 +71,7 @@ func TestADamagedShardAndASilentNodeDoNotBarTheRestoreOfTheRest(t *testing.T) {
 	t.Parallel()
 	folder := t.TempDir()
 	cluster, _ := start(t, clustertest.Options{Shards: 2, Vault: "file://" + folder})
+	cluster.EndsBroken = true
 	each(nodes, cluster.Kill)
 	spoil(t, filepath.Join(folder, "groups", "2"), func(path string) error {
 		if filepath.Base(path) == "record" {

@@ -138,6 +138,7 @@ func TestARebuildThatIsCutShortIsFinishedBeforeTheClusterIsHealthy(t *testing.T)
 func TestALostVaultIsRebuiltWithNoToken(t *testing.T) {
 	t.Parallel()
 	cluster, w, folder := startWithFolder(t)
+	cluster.EndsBroken = true
 	unmount(t, folder)
 	awaitProblem(t, cluster.Admin, "have not reached the vault")
 	var replaced client.Credential

@@ -97,6 +97,7 @@ func TestAChargeThatTheVaultHasLostIsPutBack(t *testing.T) {
 	t.Parallel()
 	folder := newVaultFolder(t)
 	cluster, w := start(t, clustertest.Options{Vault: "file://" + folder})
+	cluster.HasLostCharges = true
 	rollBack := leaveBehind(t, cluster, w)
 	each([]int{1, 2}, func(id int) { cluster.Signal(id, syscall.SIGSTOP) })
 	oldRecords := backUp(t, filepath.Join(folder, "groups"))

@@ -48,6 +48,8 @@ func Evidence(export, answers string) []string {
 type Cluster struct {
 	Binary string
 	Env    []string // which points a command at it, as an auditor
+	// HasLostCharges says that a rollback took released charges out of the ledger's chain, which both verifiers must report.
+	HasLostCharges bool
 }
 
 // Audit verifies each dataset's export against the cluster's own receipts. It writes those to dir.
@@ -73,8 +75,20 @@ func (c Cluster) Audit(dir string) error {
 		if err := os.WriteFile(path, receipts, 0o600); err != nil {
 			return err
 		}
-		if err := Verify(c.Binary, append(Evidence(export, path), export)...); err != nil {
+		if err := c.verify(append(Evidence(export, path), export)); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+func (c Cluster) verify(args []string) error {
+	if !c.HasLostCharges {
+		return Verify(c.Binary, args...)
+	}
+	for _, command := range Verifiers(c.Binary, args...) {
+		if _, err := output(command); err == nil || !strings.Contains(err.Error(), audit.CodeMissingCharge) {
+			return errors.Join(fmt.Errorf("%s does not report the lost charges", command.Args[0]), err)
 		}
 	}
 	return nil

@@ -1,6 +1,9 @@
 package clustertest
 
 import (
+	"maps"
+	"slices"
+
 	"ration/internal/audit"
 	"ration/internal/testing/audittest"
 )
@@ -13,15 +16,13 @@ func (c *Cluster) VerifyAlone(export string) string {
 	return c.Run("audit", "verify", export, "--key", key)
 }
 
-// AuditAtEnd has the test end with both verifiers, on the cluster's own receipts. The cluster must serve by then.
+// AuditAtEnd has the test end with both verifiers, on the cluster's own receipts, unless it has stopped every node.
 func (c *Cluster) AuditAtEnd() {
 	dir := c.t.TempDir()
 	c.t.Cleanup(func() {
-		if !c.t.Failed() && !c.t.Skipped() && !c.isAbandoned {
-			Must(c.t, audittest.Cluster{Binary: Binary(c.t), Env: c.Command().Env}.Audit(dir))
+		runs := slices.ContainsFunc(slices.Collect(maps.Values(c.processes)), func(p *process) bool { return p.command != nil })
+		if runs && !c.t.Failed() && !c.t.Skipped() && !c.EndsBroken {
+			Must(c.t, audittest.Cluster{Binary: Binary(c.t), Env: c.Command().Env, HasLostCharges: c.HasLostCharges}.Audit(dir))
 		}
 	})
 }
-
-// Abandon excuses a cluster from AuditAtEnd, since the test leaves it unable to serve.
-func (c *Cluster) Abandon() { c.isAbandoned = true }

@@ -178,11 +178,12 @@ type Cluster struct {
 	Authority  string         // the path of the clients' authority, with Options.TLS
 	Admin      *client.Client // has every role, and fails over between the first nodes
 
+	// These are for AuditAtEnd. EndsBroken says that the test leaves the cluster unable to serve its admin.
+	EndsBroken, HasLostCharges bool
+
 	t         testing.TB
 	folder    *deploy.Folder
 	processes map[int]*process
-
-	isAbandoned bool
 }
 
 type process struct {

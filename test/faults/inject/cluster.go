@@ -167,11 +167,11 @@ func (c *Cluster) Close() {
 }
 
 // MendAndAudit ends every cut and pause, starts the stopped nodes, and has both verifiers check the cluster's own receipts.
-func (c *Cluster) MendAndAudit() error {
+func (c *Cluster) MendAndAudit(hasLostCharges bool) error {
 	c.network.each(c.Others(), c.Others(), func(l *link) { l.cuts.Store(0) })
 	c.Signal(syscall.SIGCONT, c.Others()...)
 	c.Restart(slices.DeleteFunc(c.Others(), func(node int) bool { return c.processes[node] != nil })...)
-	return audittest.Cluster{Binary: c.Binary, Env: c.env()}.Audit(c.Dir)
+	return audittest.Cluster{Binary: c.Binary, Env: c.env(), HasLostCharges: hasLostCharges}.Audit(c.Dir)
 }
 
 // Restart starts stopped nodes, and does not wait for them to serve.
