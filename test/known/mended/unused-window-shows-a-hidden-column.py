@@ -18,7 +18,8 @@ pg.load(cluster, "h", "visits", "day,sex,diagnosis", {f"{pg.DAY},F,J45": 50})
 pg.project(cluster, "study", "h", "ada,bob")
 cluster.cli("dataset", "access", "h", "--table", "visits", "--column", "diagnosis", "--user", "bob")
 used = ", ROW_NUMBER() OVER w AS n" if lab.CONTROL else ""
-view = f"CREATE VIEW c AS SELECT patient_id, sex{used} FROM visits WINDOW w AS (PARTITION BY patient_id ORDER BY diagnosis = 'B20.SECRET')"
+window = "w AS (PARTITION BY patient_id ORDER BY diagnosis = 'B20.SECRET')"
+view = f"CREATE VIEW c AS SELECT patient_id, sex{used} FROM visits WINDOW {window}"
 cluster.cli("query", view, "--project", "study", token=bob)
 shown = cluster.cli("view", "show", "c", "--project", "study", token=ada, check=False).stdout
 lab.verdict("SECRET" not in shown, "ada is shown: " + shown.strip())
