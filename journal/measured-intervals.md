@@ -25,7 +25,6 @@ Every value is clamped to its column's size, and every weight is rounded down.
 | That pass, for a count or a line | The squared residual goes to one of six coordinates, by its size. Band *b* takes squares from 4⁻ᵇ⁻¹ to 4⁻ᵇ of the greatest, and the last takes all below. Each is multiplied by 4ᵇ. | The bands are disjoint tests of one integer, so a patient is in exactly one. There they add at most what the greatest square added to the one coordinate before. The bound is the same. |
 | A fit's variance pass | min(*k*·*w*²*r*², *w*·*c*) takes the place of the weighted curvature, whose bound is *c* | It is at most *w*·*c*, and *w*·\|*z*\|² is at most the squared radius, as before. The factor *k* follows from noisy totals. |
 | An effect's outcomes | 0.25·*m*²*y*, 0.2·*m*²*yt* and 0.15·*m*²*t*², for a matching weight *m* ≤ 1; and *m*·√*w*·*z* times 0.45·*y* and 0.15·*t* | √*w*·\|*z*\| is at most the radius. Each outcome adds 1.47 to the squared bound. |
-| With `log_odds` | 0.25·*m*, and 0.25·*m* times the score's place from −1 to 1 | They add ⅛. |
 
 A patient is in one arm, so the arms' coordinates don't add up. Outcomes that don't fit the columns of one pass go in several, which divide the share.
 Which patients count, the new scaling of rare tests and the new room for residuals change only constants that the bound already allowed to be anything. A fit's weighted amounts now round to the nearest integer, and the ends of their range are integers.
@@ -82,9 +81,7 @@ The first version took the slope as read along every axis. With one unused level
 But a term that noise hides has few patients. They are now all supposed to have the event, which gave 0.87 [0.72, 1.05].
 I first went back to the slope if it was three deviations from 0. Noise alone did that in 2 of 720 answers, whose intervals were then 2.5 times as wide.
 
-A given `log_odds` has no covariates to check. The pass measures the imbalance of the score itself, which shows arms that don't overlap. The noise of a cheap earlier fit stays unseen:
-to measure each covariate's imbalance as well as a fit would takes the cost of that fit, which is what `log_odds` is there to save. So the answer says that it takes the score as exact, and this stays a known issue.
-Nor can a fix be complete: a cheap fit may leave a covariate's term NULL, and the query then never names that covariate.
+A given `log_odds` [only names the terms](bugs/effect-trusts-a-given-score.md), which are fitted again.
 
 ## Table 1
 

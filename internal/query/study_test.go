@@ -278,3 +278,30 @@ func TestEverySamplerGivesAStatisticTheBytesThatItAlwaysGave(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEffectIsNotConfoundedByTheErrorsOfAGivenScore(t *testing.T) {
+	t.Parallel()
+	dataset := eventsOf("age: {type: integer, min: 0, max: 99}, sick: {type: boolean}, site: {type: category, values: [a, b, c]}, " +
+		"drug: {type: boolean}, days: {type: integer, min: 0, max: 365}, died: {type: boolean}")
+	random := rand.New(rand.NewPCG(3, 5))
+	var lines []string
+	for patient := range 6000 { // the drug does nothing
+		isSick, site := random.IntN(3) == 0, random.IntN(3)
+		risk := map[bool]float64{true: 1}[isSick] + float64(site%2)
+		days := math.Ceil(365 * random.ExpFloat64() / (0.2 * math.Exp(risk)))
+		lines = append(lines, fmt.Sprintf("%d,%d,%v,%c,%v,%v,%v", patient, random.IntN(100), isSick, 'a'+site, random.Float64() < 1/(1+math.Exp(1-1.5*risk)), min(days, 365), days <= 365))
+	}
+	rows := rowsOf(dataset, lines...)
+	// A cheap fit has all but missed the disease and the second site.
+	const score = "-0.2 + 0.001 * (age - 50) + sick::int * 0.05 - CASE site WHEN 'a' THEN 0 WHEN 'b' THEN 0.01 ELSE 0.02 END"
+	for _, given := range []string{score, "score"} {
+		sql := "WITH c AS (SELECT DISTINCT ON (patient_id) *, " + score + " AS score FROM t ORDER BY patient_id, day) " +
+			"SELECT * FROM adjusted_effect(c, treatment => drug, time => days, event => died, log_odds => " + given + ")"
+		plan, seed := must(Prepare(must(Parse(sql)), dataset, year2026, privacy.Ask{Rho: "5"})), clinic.SeedOf(1)
+		exact := runWith(plan, seed, func(p *cohort.Program) *scan.Partial { return must(cohort.Run(dataset.Tables, p, rows)) })
+		got := clinic.DecodeAnswer(plan.ReleaseParts(exact, seed, nil))
+		if ends := got.Intervals[0][3]; ends == nil || ends[1] == nil || !(0.7 < *ends[0] && *ends[0] < 1 && 1 < *ends[1] && *ends[1] < 1.4) {
+			t.Errorf("%s: a ratio of 1 reads %v, with the notes %q", given, got.Rows[0][3], got.Notes)
+		}
+	}
+}

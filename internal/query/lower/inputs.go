@@ -18,11 +18,20 @@ func (l *lowering) deriveInputs(root rows, aggregate *syntax.Select) *Derived {
 		if input.Argument, input.Name = tree.InputName(item); !tree.IsAggregate(item.Expr) {
 			syntax.Refuse(syntax.WrongType, input.Offset, "%.80q is the same for every patient: leave it out", input.Name)
 		}
-		d.program.Columns = append(d.program.Columns, cohort.Column{Value: d.describeInput(item.Expr.Args[0], &input)})
-		derived.Inputs = append(derived.Inputs, input)
+		if input.Argument == syntax.LogOdds && l.rules.Has(expr.Sampler070) {
+			derived.Inputs = append(derived.Inputs, d.inputsOfScore(item.Expr.Args[0], input)...)
+		} else {
+			derived.Inputs = append(derived.Inputs, d.addInput(item.Expr.Args[0], input))
+		}
 	}
 	d.program.Root = d.root.node
 	return derived
+}
+
+// addInput completes an input, and gives the program its column.
+func (d *deriver) addInput(e *tree.Expr, input study.Input) study.Input {
+	d.program.Columns = append(d.program.Columns, cohort.Column{Value: d.describeInput(e, &input)})
+	return input
 }
 
 // describeInput completes an input, and returns its integer.

@@ -9,17 +9,14 @@ import (
 
 // An effect's weights come from a score that has errors, which leave the arms out of balance. This file measures how far that can move a rate.
 //
-// For a fitted score, a pass releases the slope of each outcome's weighted events and time in each coefficient. A weight below 1 is the exponential of
+// A pass releases the slope of each outcome's weighted events and time in each coefficient. A weight below 1 is the exponential of
 // the predictor, so its slope is weight·z, and any other's is 0. z is shortened to the radius if it is longer, which bounds the patient's vector.
-// For a given score no covariate is known. The pass then releases each arm's weight, and its weighted sum of the score.
 
 const (
 	// slopeUnit is an amount of 1. Times a term's value it fits a column.
 	slopeUnit = 1 << 19
 	// The most that a patient adds to the slopes of events and of time, in wholes.
 	eventSlopePart, timeSlopePart = 0.45, 0.15
-	// A given score is cut to this size, and it and the weight each have this part.
-	mostScore, scorePart = 4, 0.25
 )
 
 // slopeWeights turn an amount times a scaled term into a coordinate.
@@ -40,10 +37,6 @@ func (m *model) slopeColumns() (tests, numbers []int) {
 // layOutBalance adds its totals to a pass: the tests, each amount times each number, and each amount's partial sum for each test.
 // It returns its coordinates in one arm, and their squared bound in wholes.
 func (e *effect) layOutBalance(pass *Pass, outcomes int) (released int, squaredBound float64) {
-	if e.model == nil {
-		pass.Sizes = append(pass.Sizes, matchUnit+1, 2*matchUnit*matchUnit+1)
-		return 2, 2 * scorePart * scorePart
-	}
 	tests, numbers := e.model.slopeColumns()
 	firstTest, amounts := len(pass.Sizes), outcomes*len(slopeWeights)
 	pass.Sizes = append(pass.Sizes, slices.Repeat([]uint32{2}, len(tests))...)
@@ -68,9 +61,6 @@ type balance struct {
 }
 
 func (e *effect) balanceOf(earlier []Noisy, batch []followUp) balance {
-	if e.model == nil {
-		return e.givenBalance()
-	}
 	m, f := e.model, e.model.fitTo(earlier)
 	if earlier[closingPass].Vector != nil {
 		for j, step := range m.certify(earlier).bent {
@@ -113,46 +103,10 @@ func (e *effect) balanceOf(earlier []Noisy, batch []followUp) balance {
 	return b
 }
 
-func (e *effect) givenBalance() balance {
-	s := &steps{width: e.inputs}
-	predictor := s.let(e.givenScore())[0]
-	b := balance{steps: s, weight: e.matchingWeight(predictor, s)}
-	place := plus(clamp(over(predictor, mostScore*linkUnit/matchUnit), -matchUnit, matchUnit), number(matchUnit))
-	b.values = []*cohort.Expr{b.weight, times(b.weight, place)}
-	b.weigh = func(add func(released, value int, weight int64)) {
-		const unit = scorePart * whole / matchUnit
-		add(0, 0, unit)
-		add(1, 1, unit/matchUnit)
-		add(1, 0, -unit)
-	}
-	return b
-}
-
 // scoreErrors are the variances that a score's errors give the logarithms of an outcome's rates, and of their ratio.
 type scoreErrors struct {
 	ofArms  [arms]float64
 	ofRatio float64
-}
-
-// errorsOfGiven takes an outcome's log hazard to move as far as the score does. The errors are infinite if the arms are clearly far apart.
-func errorsOfGiven(released [arms][]float64, deviation float64) scoreErrors {
-	const clear, farApart = 2, 0.5
-	noise := square(deviation / (scorePart * whole))
-	var gap estimate
-	for arm, sums := range released {
-		weight := estimate{value: sums[0] / (scorePart * whole), noise: noise}
-		if !(weight.value > 0) {
-			return scoreErrors{ofRatio: math.Inf(1)}
-		}
-		mean := meanOf(sums[1]/(scorePart*whole), noise, weight).times(mostScore * float64(2*arm-1))
-		mean.sampling = 1 / weight.value
-		gap = gap.plus(mean)
-	}
-	seen := max(0, math.Abs(gap.value)-float64(clear*math.Sqrt(gap.noise+gap.sampling)))
-	if seen > farApart {
-		return scoreErrors{ofRatio: math.Inf(1)}
-	}
-	return scoreErrors{[arms]float64{square(seen / 2), square(seen / 2)}, square(seen)}
 }
 
 // A slope is that of a rate's logarithm in the scaled coefficients. noise is the variance of each of its coordinates.

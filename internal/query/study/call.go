@@ -24,6 +24,8 @@ type Input struct {
 	Scale          int64 // the units in 1
 	// IsConcept says that the integer is an ID, and no amount.
 	IsConcept bool
+	// IsChoice says that a number is one of a few weights, each of which gets a coefficient of its own.
+	IsChoice bool
 	// Levels are its values in order of number, or nil if there are over MaxLevels.
 	Levels []Level
 	// ShowsNull says that the schema or the query expects NULLs, so that they get a row. Any stored column MayBeNull.
@@ -33,7 +35,7 @@ type Input struct {
 	is060 bool
 }
 
-func (in *Input) isCategory() bool { return in.Type == expr.Text || in.IsConcept }
+func (in *Input) isCategory() bool { return in.Type == expr.Text || in.IsConcept || in.IsChoice }
 
 // A Level is one value of an Input.
 type Level struct {

@@ -18,11 +18,10 @@ import (
 // the arm that they are in, and so at most 1. After the model's passes, a patient's vector has a tally for each outcome, in their arm's coordinates.
 // It also has what shows the error of those weights: see balance.go.
 type effect struct {
-	// model is nil if the call has the logOdds of an earlier one.
-	model              *model
-	treatment, logOdds *Input
-	outcomes           []followUp
-	inputs             int
+	model     *model
+	treatment *Input
+	outcomes  []followUp
+	inputs    int
 	// isKnown is a test that the patient is in the cohort of every pass.
 	isKnown *cohort.Expr
 	// batches divide the outcomes among the last passes, since one has only so many columns.
@@ -51,32 +50,35 @@ func (c *call) effect() *effect {
 		}
 		e.outcomes = append(e.outcomes, c.followUpOf(&days[min(i, len(days)-1)], events[i].mustBeTest()))
 	}
-	if e.logOdds = c.optional(syntax.LogOdds); e.logOdds != nil && (!e.logOdds.Type.IsNumber() || len(c.covariates()) > 0) {
-		syntax.Refuse(syntax.WrongType, e.logOdds.Offset, "log_odds takes the place of covariates, and is a number, such as -1.9 + 0.031 * age + 0.42 * diabetes::int")
+	for _, term := range c.list(syntax.LogOdds) {
+		if !term.Type.IsNumber() || len(c.covariates()) > 0 {
+			syntax.Refuse(syntax.WrongType, term.Offset, "log_odds takes the place of covariates, and is a number, such as -1.9 + 0.031 * age + 0.42 * diabetes::int")
+		}
 	}
 	return e
 }
 
 func newEffect(c *call) Method {
-	e, share := c.effect(), 1.0
+	e := c.effect()
+	for i := range c.inputs { // those of a given score are its terms, whose coefficients are fitted like any others
+		if c.inputs[i].Argument == syntax.LogOdds {
+			c.inputs[i].Argument = syntax.Covariates
+		}
+	}
 	known := []*cohort.Expr{isGiven(e.treatment.value)}
 	for _, o := range e.outcomes {
 		known = append(known, o.isKnown())
 	}
-	if e.logOdds != nil {
-		e.isKnown = apply(cohort.And, append(known, isGiven(e.logOdds.value))...)
-	} else {
-		treated := logisticOf(e.treatment)
-		treated.isKnown = apply(cohort.And, known...)
-		e.model, share = newModel(c.design(), treated, 1-outcomesShare, scoreShares), outcomesShare
-		e.isKnown, e.passes = isGiven(e.model.cell()), slices.Clip(e.model.passes)
-	}
+	treated := logisticOf(e.treatment)
+	treated.isKnown = apply(cohort.And, known...)
+	e.model = newModel(c.design(), treated, 1-outcomesShare, scoreShares)
+	e.isKnown, e.passes = isGiven(e.model.cell()), slices.Clip(e.model.passes)
 	shared := len(e.layOut(nil).Sizes)
 	each := len(e.layOut(e.outcomes[:1]).Sizes) - shared
 	e.batches = slices.Collect(slices.Chunk(e.outcomes, max(1, (schema.MaxColumns-1-shared)/each)))
 	for _, batch := range e.batches {
 		pass := e.layOut(batch)
-		pass.Share = share * float64(len(batch)) / float64(len(e.outcomes))
+		pass.Share = outcomesShare * float64(len(batch)) / float64(len(e.outcomes))
 		e.passes = append(e.passes, pass)
 	}
 	return e
@@ -95,14 +97,6 @@ func (e *effect) layOut(batch []followUp) Pass {
 }
 
 func (e *effect) Passes() []Pass { return e.passes }
-
-// givenScore returns a patient's logOdds as a predictor.
-func (e *effect) givenScore() *cohort.Expr {
-	const finestScale, most = 1_000_000, 1 << 10
-	coarser := max(1, e.logOdds.Scale/finestScale)
-	scale := e.logOdds.Scale / coarser
-	return over(times(clamp(over(e.logOdds.value, coarser), -most*scale, most*scale), number(linkUnit)), scale)
-}
 
 func (e *effect) matchingWeight(predictor *cohort.Expr, s *steps) *cohort.Expr {
 	againstArm := choose(e.treatment.value, times(predictor, number(-1)), predictor)
@@ -158,18 +152,11 @@ func (e *effect) Columns() []Column {
 const (
 	marginalNote = "The rates are those of two whole arms under matching weights. Their ratio can be nearer 1 than each patient's own hazard ratio."
 	outcomesNote = "A patient with a NULL or negative time, or a NULL event, for any outcome is left out of them all."
-	givenNote    = "The intervals take log_odds as exact. They allow for its own imbalance between the arms, and for no covariate's."
-	apartNote    = "The arms differ in log_odds even under their weights, so they barely overlap, or that score does not fit these patients."
 )
 
 func (e *effect) Result(passes []Noisy) (table Table) {
 	const per = 1000
-	var cert *certificate
-	var refusals []string
-	if e.model != nil {
-		cert = e.model.certify(passes)
-		refusals = cert.notes
-	}
+	cert := e.model.certify(passes)
 	var tally noiseTally
 	for at, pass := range passes[len(passes)-len(e.batches):] {
 		batch, halves := e.batches[at], slices.Collect(slices.Chunk(pass.Vector, len(pass.Vector)/arms))
@@ -179,14 +166,9 @@ func (e *effect) Result(passes []Noisy) (table Table) {
 			for arm, half := range halves {
 				rates[arm] = o.tallyOf(half[i*weightedSums:][:weightedSums], pass.Deviation).incidence()
 			}
-			var errors scoreErrors
-			if cert != nil {
-				errors = e.errorsOfFit(cert, o, rates, balance, i, pass.Deviation)
-			} else if errors = errorsOfGiven(balance, pass.Deviation); math.IsInf(errors.ofRatio, 1) {
-				refusals = []string{apartNote}
-			}
 			row := []Cell{text(o.event.Name), unknown, unknown, unknown}
-			if refusals == nil {
+			if cert.notes == nil {
+				errors := e.errorsOfFit(cert, o, rates, balance, i, pass.Deviation)
 				row[1], row[2] = rates[0].cell(per).blurred(errors.ofArms[0]), rates[1].cell(per).blurred(errors.ofArms[1])
 				row[3] = ratioOf(rates[1], rates[0]).blurred(errors.ofRatio)
 				tally.add(rates[1].estimate())
@@ -194,14 +176,11 @@ func (e *effect) Result(passes []Noisy) (table Table) {
 			table.Rows = append(table.Rows, row)
 		}
 	}
-	if refusals != nil {
-		return Table{table.Rows, refusals}
+	if cert.notes != nil {
+		return Table{table.Rows, cert.notes}
 	}
 	if table.Notes = append(tally.notes("rate_ratio"), marginalNote); len(e.outcomes) > 1 {
 		table.Notes = append(table.Notes, outcomesNote)
-	}
-	if e.model == nil {
-		table.Notes = append(table.Notes, givenNote)
 	}
 	return table
 }

@@ -5,19 +5,22 @@ import (
 	"slices"
 
 	"ration/internal/cohort"
+	"ration/internal/query/syntax"
 )
 
 // effect060 releases, for each outcome in a patient's arm, weight·event, its square, and weight·time. It guesses at what imbalance is left.
 type effect060 struct {
 	*effect
-	last Pass
+	// logOdds is a score that takes the place of the model, or nil.
+	logOdds *Input
+	last    Pass
 }
 
 // The weights of the squares and of time are in tenths.
 const squaresTenths, timeTenths, valuesOfOutcome = 3, 3, 3
 
 func newEffect060(c *call) Method {
-	e := effect060{effect: c.effect()}
+	e := effect060{effect: c.effect(), logOdds: c.optional(syntax.LogOdds)}
 	e.last = Pass{Cells: 2, Released: 2 * valuesOfOutcome * len(e.outcomes), Share: 1}
 	for _, outcome := range e.outcomes {
 		e.last.Sizes = append(e.last.Sizes, matchUnit+1, matchUnit+1, uint32(matchUnit*outcome.until+1))
@@ -41,6 +44,14 @@ func (e effect060) Passes() []Pass {
 // weights returns those of an outcome's values.
 func (o followUp) weights() [valuesOfOutcome]int64 {
 	return [...]int64{one / matchUnit, one / matchUnit * squaresTenths / 10, one / matchUnit * timeTenths / (10 * o.until)}
+}
+
+// givenScore returns a patient's logOdds as a predictor.
+func (e effect060) givenScore() *cohort.Expr {
+	const finestScale, most = 1_000_000, 1 << 10
+	coarser := max(1, e.logOdds.Scale/finestScale)
+	scale := e.logOdds.Scale / coarser
+	return over(times(clamp(over(e.logOdds.value, coarser), -most*scale, most*scale), number(linkUnit)), scale)
 }
 
 func (e effect060) Row(earlier []Noisy) Row {

@@ -238,16 +238,6 @@ func TestAGivenScoreWhoseArmsDoNotOverlapGivesNoEffect(t *testing.T) {
 	}
 }
 
-func TestKnownAnEffectCannotSeeThatAGivenScoreMisjudgedACovariate(t *testing.T) {
-	random := rand.New(rand.NewPCG(9, 12))
-	// A cheap fit could have given this score, in which noise has hidden the disease.
-	got := scoredArms(func(float64) float64 { return 0 }, false).draw(20_000, random).Run(1, random, nil).At(0, "rate_ratio")
-	if got.Low <= 1 {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
-	}
-	t.Skipf("KNOWN BUG: a ratio of 1 is from %.2f to %.2f", got.Low, got.High)
-}
-
 // Each step of a program copies all earlier columns, so several steps for each number made a wide table too large to run.
 func TestATableOneHasAtMostOneStepForEachNumber(t *testing.T) {
 	for _, numbers := range []int{30, 80} {
