@@ -72,4 +72,4 @@ So planning had not become dearer, and nor had a quote with a comment or a view.
 On the small data, an effect's processor time is now about a third compiling, a third running circuits, and a tenth delays. Each of its eight passes compiles and runs the whole cohort again, though only the arithmetic after it differs. Keeping each patient's row between passes would need its own argument about time and memory.
 A Table 1 of many numbers and 51 curves still take two to three times as long as in 0.6.0. They release three times and 13 times as many totals.
 
-A test of the study's `days`, as in `SELECT COUNT(*) FROM users WHERE days >= 30`, plans for a second and is then refused as having too many cases. Release 0.6.0 does the same. The time goes to `requireOfOpenEnds` and `ofCase` in package `bounding`. It was not mended, and `TestKnownATestOfAStudysDaysIsRefused` shows it.
+A test of the study's `days`, as in `SELECT COUNT(*) FROM users WHERE days >= 30`, [was refused as having too many cases](bugs/test-of-a-follow-up-time-is-refused.md).

@@ -27,6 +27,10 @@ type Analysis struct {
 	domains map[*cohort.Node][]Domain
 	counts  map[asked]Count
 	empty   map[*cohort.Node]bool
+	// These are nil until Remember is called.
+	bounds     map[situation]Domain
+	narrowings map[situation]narrowing
+	longLists  map[*cohort.Span]int
 }
 
 // New returns an analysis of programs that read a dataset. It tells spend of its work, and spend may end it by a panic.

@@ -27,7 +27,7 @@ func (a *Analysis) of(e *cohort.Expr, row []Domain) Domain {
 	case e.Kind == cohort.Field:
 		return row[e.Value]
 	case e.Kind == cohort.Case:
-		return a.ofCase(e.Args, row)
+		return remembered(a, a.bounds, e, isTrue, row, func() Domain { return a.ofCase(e.Args, row) })
 	}
 	if stored, top, isOpenEnd := asOpenEnd(e); isOpenEnd {
 		return a.ofOpenEnd(a.Of(stored, row), top)

@@ -37,8 +37,14 @@ func (a *Analysis) Requiring(e *cohort.Expr, values Domain, row []Domain) []Doma
 
 func (a *Analysis) assuming(test *cohort.Expr, known outcome, row []Domain) ([]Domain, bool) {
 	a.spend(len(row) / spansPerStep)
-	row = slices.Clone(row)
-	return row, a.assume(test, known, row) && !slices.ContainsFunc(row, Domain.isEmpty)
+	found := remembered(a, a.narrowings, test, known, row, func() narrowing {
+		row := slices.Clone(row)
+		return narrowing{row, a.assume(test, known, row) && !slices.ContainsFunc(row, Domain.isEmpty)}
+	})
+	if a.narrowings != nil {
+		return slices.Clone(found.row), found.possible
+	}
+	return found.row, found.possible
 }
 
 // assume narrows a row's domains in place. It returns false if no row can have the outcome.

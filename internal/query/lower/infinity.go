@@ -87,6 +87,9 @@ func daysWithOpenEnds(request Request) day.Range {
 
 func (l *lowering) widening() *lowering {
 	l.widensEnds, l.analysis.SplitsNulls, l.analysis.HasOpenEnds = true, true, true
+	if l.rules.Has(expr.Sampler070) { // since an older sampler's plan can follow from where it ran out of steps
+		l.analysis.Remember()
+	}
 	return l
 }
 
