@@ -40,7 +40,7 @@ The console's seven faults are mended too, as are about a dozen older known bugs
 | **New in this release:** a leader that can't ship may [sweep a paused leader's snapshot](resuming-uploads.md) | It is the price of serving again from a full vault. It has no test. |
 | [Derived slabs drift](bugs/lanes-moved.md) beyond the delay's argument | **Not tried.** No timing shows it. |
 | An effect can't see a cheap score's noise | [Half mended](measured-intervals.md) |
-| Float ties, NULLs of a column that is not `nullable`, ends beyond `max`, groups that only limits rule out | [Two have a proof, and two a failed trial](what-the-planner-assumes.md#what-stays-wrong). [One trial](trials/null-group-by-noisy-count.patch) is kept. Tables of 32 digits were not built. An outer mean still counts an empty group if its search passes 10 million steps. |
+| Float ties, NULLs of a column that is not `nullable`, ends beyond `max`, groups that only limits rule out | [Two have a proof, and two a failed trial](what-the-planner-assumes.md#what-stays-wrong). Tables of 32 digits were not built. An outer mean still counts an empty group if its search passes 10 million steps. |
 | A key that two sources share | [It now has a note](bugs/key-that-two-sources-share.md), and still differs from PostgreSQL. |
 | An outer query's digits | Not tried, and no example is known |
 | Files that are byte for byte a sound one's; an untold sender; overlapping spans | [Narrowed, or argued](stating-what-files-are-like.md) |

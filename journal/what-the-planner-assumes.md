@@ -10,7 +10,7 @@ The planner sees no row, so it reasons from the schema. Four wrong answers of 0.
 |---|---|
 | A row has a patient and a day, and a span has a start. | A load drops any other row (`ingest/coder.go`, `ingest/visits.go`). |
 | A value lies within its bounds, or is NULL. | A load clamps it, and a code can hold nothing else. |
-| A column that is not `nullable` has no NULL. | **Dropped.** Filters, bounds and the search for ruled-out groups allow NULL in any column. It only gets no group of its own. |
+| A column that is not `nullable` has no NULL. | **Dropped.** Filters, bounds and the search for ruled-out groups allow NULL in any column. Its group is [shown if it stands clear of the noise](groups-of-empty-values.md). |
 | A span's end is at most `max`. | **Dropped.** The top code is 9999-12-31, also in a join to bands. |
 | An `id` belongs to one patient. | A load stops if many of its rows show otherwise (`ingest/sharedids.go`), and `shared: true` drops the assumption. Loads are not compared, so an answer has a note unless the ID is a key. |
 | An `id` that a subquery is grouped by has a value. | The program leaves out rows that lack one, and a load stops if they are many. |
@@ -28,25 +28,7 @@ and refuses a statement of over 262,144. The binder's own limits are lower. `Tes
 
 ## What stays wrong
 
-`TestKnownAnswersThatDifferFromPostgreSQLs` shows the first five.
-
-**Empty values of a column that is not `nullable` are in no group.**
-
-| Option | Why not |
-|---|---|
-| A load stops at the first | One patient would decide whether a day is loaded. |
-| A load drops the row | Every other query would lose it. |
-| A load makes the column `nullable` | One patient would decide what analysts see of the schema. |
-| Always list a NULL group | Nearly every grouped answer gains rows of pure noise, and no stored answer or shared table could be reused. |
-| List it when its noisy count is large | This is private, and was tried. See below. |
-
-The trial gave every key a NULL group, and showed that group only if a total passed a margin that noise alone passes in under one answer in a million. The known case was then right. It was not kept, for these reasons:
-
-- **Every dataset pays.** A patient can be in one more group, so a wide count of patients by three sexes cost 33% more, with or without empty values. A count by sex and type of visit had 28 cells for 18.
-- **Free answers can't follow.** A whole answer has no row for a hidden group, so it gave no excerpt. A shared table has no cells for NULL, so its answer differed from a scan's. Those already bought never will.
-- **It mends little.** A load keeps such values to 1% of its rows, and a group under about five deviations of the noise stays hidden.
-
-An outer query now does this for [groups that are already in its scan](bugs/outer-query-drops-a-group-of-empty-values.md), where it costs nothing.
+`TestKnownAnswersThatDifferFromPostgreSQLs` shows the first four.
 
 **A real end from `max` on counts as open, and two such ends tie.** The stored code is the same for both, so no query can tell them apart: any answer is wrong for one of two
 files. A code of its own would not help, since the date is still lost, as any clamped value is. That leaves refusal, [which is done where `max` is near](open-ends.md#real-ends-from-max-on).

@@ -290,7 +290,7 @@ func printFindings(w io.Writer, report *load.Report) {
 	fmt.Fprintln(w)
 	printTable(w, []string{"COLUMN", "ROWS", "PROBLEM", "LINES"}, rows)
 	if slices.ContainsFunc(report.Findings, func(finding load.Finding) bool { return finding.Problem.MakesNull() }) {
-		fmt.Fprintln(w, "\nGROUP BY leaves out the rows that are NULL in its column, unless the schema has nullable: true there.")
+		fmt.Fprintln(w, "\nGROUP BY hides a group of NULLs that is lost in the noise, unless the schema has nullable: true there.")
 	}
 }
 

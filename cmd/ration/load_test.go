@@ -26,7 +26,7 @@ COLUMN        ROWS  PROBLEM                               LINES
 patients.sex  1     not a declared value: stored as NULL  4 ("\x1b[31mU")
 (row)         1     beyond rows_per_day: dropped          9
 
-GROUP BY leaves out the rows that are NULL in its column, unless the schema has nullable: true there.
+GROUP BY hides a group of NULLs that is lost in the noise, unless the schema has nullable: true there.
 `
 	if text.String() != want {
 		t.Errorf("got:\n%s", text.String())

@@ -32,7 +32,7 @@ func draftText(tables []*draft) []byte {
 # %s
 # A schema is public: keep bounds round, and take code lists from what is
 # published, never from the rows. Remove nullable only where no value can be
-# missing: without it, GROUP BY leaves such rows out.
+# missing: without it, GROUP BY hides a few such rows.
 name: %s
 cap: {epsilon: 10, delta: 1.0e-7}
 unlock: paced

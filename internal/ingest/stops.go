@@ -57,7 +57,7 @@ func (l *layout) checkValues(findings []Finding, rows, selected int64, replaces 
 		case Empty:
 			dateless[finding.subject] += finding.Count
 			if f := l.fields[finding.subject]; !f.nullable && fewRows <= finding.Count && finding.Count < selected {
-				what, advice = "an empty "+finding.Column+", and GROUP BY would leave them out", `give the column nullable: true with "ration dataset update"`
+				what, advice = "an empty "+finding.Column+", and GROUP BY could hide them", `give the column nullable: true with "ration dataset update"`
 			}
 		case MissingCode:
 			what = "a " + finding.Column + " that is out of bounds and looks like a code for no value"

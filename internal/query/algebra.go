@@ -162,16 +162,17 @@ func (x *filterAlgebra) orNull(comparison *scan.Filter) *scan.Filter {
 	return x.any(options...)
 }
 
-// declared reports whether a row might pass f without a NULL in a column that is not nullable.
-func (x *filterAlgebra) declared(f *scan.Filter) bool {
+// passesWith reports whether a row might pass f, if only some variables are NULL.
+func (x *filterAlgebra) passesWith(mayBeNull func(variable int) bool, f *scan.Filter) bool {
 	x.spend(nowhere, 1)
+	passes := func(child *scan.Filter) bool { return x.passesWith(mayBeNull, child) }
 	switch f.Op {
 	case scan.OpIn:
-		return f.Spans[0].First < x.Size(f.Column+1) || x.IsNullable(f.Column+1)
+		return f.Spans[0].First < x.Size(f.Column+1) || mayBeNull(f.Column+1)
 	case scan.OpOr:
-		return slices.ContainsFunc(f.Children, x.declared)
+		return slices.ContainsFunc(f.Children, passes)
 	}
-	return !slices.ContainsFunc(f.Children, func(child *scan.Filter) bool { return !x.declared(child) })
+	return !slices.ContainsFunc(f.Children, func(child *scan.Filter) bool { return !passes(child) })
 }
 
 // mayPass reports whether some row could pass all of the filters. It tries each arm of each OR in turn.

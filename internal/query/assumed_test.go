@@ -197,6 +197,11 @@ func TestAnOuterMeanCountsEmptyValuesOfOneColumnOnlyIfTheyHaveRows(t *testing.T)
 	wantMended(t, dataset, rowsOf(dataset, "1,10", "2,20", "3,30", "4,60", "5,70", "6,"), unnamed, "[[2 3]]")
 	wantRefused(t, dataset, fmt.Sprintf(mean, "SUM(age)", "0"), syntax.TooComplex)
 
+	// A search for the codes that give each pair of these keys ran out of steps.
+	wide := eventsOf("n: {type: integer, min: 0, max: 7999}")
+	const manyGroups = "SELECT COUNT(*), SUM(c) FROM (SELECT COUNT(*) c FROM t GROUP BY COALESCE(n % 90, 0), COALESCE(n % 91, 0), COALESCE(n % 2, 1)) u"
+	wantMended(t, wide, rowsOf(wide, "1,10"), manyGroups, "[[8000 1]]")
+
 	older := must(Prepare(must(Parse(unnamed)).Under(expr.Sampler060), dataset, year2026, hugeRho))
 	if got := runExactly(older, dataset, rows).Rows; fmt.Sprint(got[0][1]) != "3" {
 		t.Errorf("a retry under sampler 5 has changed to %v", got)
@@ -208,7 +213,7 @@ func TestAnOuterMeanCountsEmptyValuesOfOneColumnOnlyIfTheyHaveRows(t *testing.T)
 }
 
 func TestAnOuterQueryIsRefusedIfRoundingCouldChangeWhatItMakesOfAKey(t *testing.T) {
-	dataset := eventsOf("age: {type: integer, min: 1, max: 60}")
+	dataset := eventsOf("age: {type: integer, min: 1, max: 60, nullable: true}")
 	const byAge, tiny = " FROM (SELECT age, COUNT(*) n FROM t GROUP BY 1) s", "age / 1000003.0 / 1000033 / 1000037 / 1000039 + 1 > 1"
 	for _, sql := range []string{
 		"SELECT SUM(n) FILTER (WHERE " + tiny + ")" + byAge,
@@ -309,8 +314,7 @@ func TestNoAnswerOfSampler4IsReusedIfATotalMovedItsDate(t *testing.T) {
 	}
 }
 
-// See journal/speed-of-a-study.md.
-func TestKnownATestOfAStudysDaysIsRefused(t *testing.T) {
+func TestAFollowUpTimeFromASpansEndCanBeTested(t *testing.T) {
 	const date = "{type: date, min: 2000-01-01, max: 2049-12-31}"
 	dataset := datasetOf(`periods: {span: {start: s, end: e}, rows_per_year: 1, columns: {s: ` + date + `, e: ` + date + `}},
 		events: {day: {column: day}, rows_per_day: 2, columns: {outcome: {type: boolean}}}`)
@@ -320,15 +324,25 @@ func TestKnownATestOfAStudysDaysIsRefused(t *testing.T) {
 			(SELECT MIN(day) FROM events c WHERE c.patient_id = f.patient_id AND outcome AND day > started) AS happened FROM first_fill f),
 		users AS (SELECT LEAST(GREATEST(LEAST(happened, ended) - started, 0), 3652) AS days FROM observed WHERE ended IS NOT NULL)
 		SELECT COUNT(*) FROM users`
-	must(Prepare(must(Parse(users)), dataset, year2026, hugeRho))
-	_, err := Prepare(must(Parse(users+" WHERE days >= 30")), dataset, year2026, hugeRho)
-	if err == nil {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	rows, started := make(cohort.Memory, 2), day.Date(2026, 6, 1)
+	code := func(of day.Day) uint32 { return uint32(of - day.Date(2000, 1, 1)) }
+	for patient, c := range []struct{ ended, happened day.Day }{{started + 29, 0}, {started + 30, 0}, {started + 99, started + 9}, {day.Date(2049, 12, 31), started + 45}, {day.Date(2049, 12, 31), 0}} {
+		rows[0] = append(rows[0], cohort.Row{Patient: uint32(patient), Day: year2026.First, Codes: []uint32{code(started - 400), code(c.ended)}})
+		if rows[1] = append(rows[1], cohort.Row{Patient: uint32(patient), Day: started, Codes: []uint32{0}}); c.happened != 0 {
+			rows[1] = append(rows[1], cohort.Row{Patient: uint32(patient), Day: c.happened, Codes: []uint32{1}})
+		}
 	}
-	if refusal, refused := errors.AsType[*Error](err); !refused || refusal.Code != syntax.TooComplex {
-		t.Fatal(err)
+	for tail, want := range map[string]string{
+		"": "[[5]]", " WHERE days >= 30": "[[3]]", " WHERE days BETWEEN 30 AND 365": "[[2]]", " WHERE days < 10 OR days / 365 >= 10": "[[2]]",
+		" WHERE days > 9 GROUP BY CASE WHEN days < 30 THEN 1 WHEN days < 365 THEN 2 ELSE 3 END": "[[1] [2] [1]]",
+	} {
+		plan, err := Prepare(must(Parse(users+tail)), dataset, year2026, hugeRho)
+		if err != nil {
+			t.Errorf("%s: %v", tail, err)
+		} else if got := fmt.Sprint(runExactly(plan, dataset, rows).Rows); got != want {
+			t.Errorf("%s: got %s, want %s", tail, got, want)
+		}
 	}
-	t.Skip("KNOWN BUG:", err)
 }
 
 // Each of these needs a fact that is not stored, or that is private. See journal/what-the-planner-assumes.md.
@@ -337,12 +351,10 @@ func TestKnownAnswersThatDifferFromPostgreSQLs(t *testing.T) {
 		date := "{type: date, min: 2000-01-01, max: " + last + "}"
 		return datasetOf("t: {span: {start: s, end: e}, rows_per_year: 1, columns: {s: " + date + ", e: " + date + ", died: " + date + "}}")
 	}
-	flags := eventsOf("x: {type: boolean}")
 	for name, c := range map[string]struct {
 		dataset        *schema.Dataset
 		row, sql, want string
 	}{
-		"an empty value is in no group": {flags, "1,", "SELECT x, COUNT(*) FROM t GROUP BY 1 HAVING COUNT(*) > 0", "[[<nil> 1]]"},
 		"a real end on a far max is open": {
 			spans("2049-12-31"), "1,2026-01-01,2049-12-31,", "SELECT COUNT(*) FROM t WHERE e - s > 10000", "[[0]]",
 		},

@@ -86,7 +86,7 @@ func (s *boundStatement) lowered(a *tree.Aggregate, days day.Range) *lower.Deriv
 func (s *boundStatement) cohortPlanner(a *tree.Aggregate, days day.Range) *planner {
 	derived := s.lowered(a, days)
 	p := s.newPlanner(derived.Aggregate, derived.TableDays)
-	p.rounded, p.undeclared, p.keyTests = derived.Rounded, derived.Undeclared, derived.KeyTests
+	p.rounded, p.undeclared, p.keyTests, p.NeverNull = derived.Rounded, derived.Undeclared, derived.KeyTests, derived.NeverNull
 	p.source = &derivedRows{plan: p, dataset: s.dataset, derived: derived, limits: s.limits}
 	return p
 }

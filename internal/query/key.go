@@ -18,13 +18,15 @@ type keyPlanner struct {
 	omitsGroups  bool          // that WHERE rules out
 	isPart       bool          // see boundStatement
 	daysWithRows []cohort.Span // if a derived table has rows only on those; otherwise nil
+	// onlyNull has, for a column that is not nullable and that several keys read, the group of theirs which only its NULL fills.
+	onlyNull map[int]int
 }
 
 func (p *keyPlanner) planKeys(keys []*expr.Node, where *expr.Node) {
 	periods := &periods030{draft: p.draft}
 	cutPeriods := sync.OnceValue(func() [2]scan.Span { return periods.cutPeriods(keys, where) })
 	mayRetry := !p.omitsGroups && p.where != everyRow && p.rules.Has(expr.Sampler040)
-	groups := 1
+	groups, withStrays := 1, 1
 	for i, key := range keys {
 		alike := func(other *expr.Node) bool {
 			return other == key || other.Reads == key.Reads && key.Reads != expr.ManyVariables
@@ -40,7 +42,7 @@ func (p *keyPlanner) planKeys(keys []*expr.Node, where *expr.Node) {
 			}
 		}
 		d, ok := p.dimensionOf(together, slots)
-		groups *= d.Key.Groups
+		groups, withStrays = groups*d.DeclaredGroups(), withStrays*d.Key.Groups
 		ok = ok && groups <= mostGroups(p.result)
 		if mayRetry && (!ok || groups > MaxGroups || min(groups, p.result.Limit)*len(p.result.Columns) > MaxResultCells) {
 			p.omitsGroups, p.result.Dimensions, p.Scan.Keys = true, nil, nil
@@ -50,6 +52,12 @@ func (p *keyPlanner) planKeys(keys []*expr.Node, where *expr.Node) {
 		if !ok {
 			syntax.Refuse(syntax.TooLarge, key.Offset, "every declared value that WHERE allows gets a row, which here makes too many. The limit is %d, or %d for several keys with a LIMIT: "+
 				"add a LIMIT, keep fewer of a key's values with WHERE, group by fewer columns, or use bands such as FLOOR(cost / 1000)", MaxGroups, scan.MaxCells)
+		}
+		if withStrays > scan.MaxCells {
+			syntax.Refuse(syntax.TooLarge, key.Offset, "each key also needs a group for empty values, which here makes too many: add IS NOT NULL tests of the keys to WHERE")
+		}
+		if d.HasStray { // only then, so that sampler 5 still takes the query in mid-upgrade
+			p.rules.ChangedIn(expr.Sampler070)
 		}
 		if d.Slots = slots; key.Reads == domain.Day {
 			cutPeriods() // its notes have their place among those of the keys
@@ -69,19 +77,56 @@ func (p *keyPlanner) dimensionOf(keys []*expr.Node, slots []int) (d answer.Dimen
 		for i := 0; classes != nil && i < len(keys); i++ {
 			p.recheckKey(keys[i], slots[i], i, classes)
 		}
+		p.markStrays(classes, variable)
 		if classes != nil && p.omitsGroups {
 			p.omitRuledOut(classes, variable)
 		}
-		return groupClasses(classes, variable, MaxGroups)
+		if d, ok = groupClasses(classes, variable, MaxGroups); ok && p.isPart && len(keys) > 1 && variable > domain.Day && !p.IsNullable(variable) {
+			p.findOnlyNull(classes, variable)
+		}
+		return d, ok
 	}
-	d.Key = p.PlainKey(variable - 1)
+	if d.Key = p.PlainKey(variable - 1); p.needsStray(variable) {
+		d = p.result.PlainDimension(variable - 1)
+	}
 	if p.omitsGroups {
 		all := complement(nil, uint32(d.Key.Groups))
 		if codes := intersection(all, p.codesWithRows(variable)); len(codes) > 0 && !slices.Equal(codes, all) {
-			return p.someCodes(variable, codes)
+			some, ok := p.someCodes(variable, codes)
+			if some.HasStray = d.HasStray; d.HasStray && some.Key.Groups == 1 { // the query asks for empty values alone
+				some.HasStray = false
+				p.rules.ChangedIn(expr.Sampler070)
+			}
+			return some, ok
 		}
 	}
 	return d, true
+}
+
+// findOnlyNull takes classes that have their groups. The last has the code of NULL.
+func (p *keyPlanner) findOnlyNull(classes []class, variable int) {
+	group, values := classes[len(classes)-1].group, intersection(p.codesWithRows(variable), complement(nil, p.Size(variable)))
+	if group >= 0 && !slices.ContainsFunc(classes, func(c class) bool { return c.group == group && overlaps(values, c.span) }) {
+		p.onlyNull[variable] = group
+	}
+}
+
+// needsStray reports whether WHERE lets a column that is not nullable be NULL.
+func (p *keyPlanner) needsStray(variable int) bool {
+	null := scan.Span{First: p.Size(variable), Last: p.Size(variable)}
+	return p.result.MayStray(variable) && overlaps(p.codesWithRows(variable), null)
+}
+
+// markStrays finds the classes that only empty values of such columns can fill.
+func (p *keyPlanner) markStrays(classes []class, variable int) {
+	for i := range classes {
+		if c := &classes[i]; !c.listed && variable >= 0 {
+			c.isStray = p.needsStray(variable)
+		} else if !c.listed && p.rules.Has(expr.Sampler070) {
+			passing := p.all(p.where, c.when)
+			c.isStray = passing != noRow && p.passesWith(p.MayBeNull, passing)
+		}
+	}
 }
 
 // omitRuledOut unlists the classes of which WHERE passes no row.

@@ -113,7 +113,8 @@ func TestPartialPeriodsAreMarked(t *testing.T) {
 		got := data.exactly(t, "SELECT COUNT(*) FROM visits "+tail)
 		older := must(prepareAs030(must(Parse("SELECT COUNT(*) FROM visits "+tail)), schema.Of(clinic.Visits), clinic.Days, hugeRho))
 		wasRight := slices.Equal(clinic.DecodeAnswer(older.Release(data.scan(older), clinic.SeedOf(0), nil)).Partial, want)
-		if reused := older.Fingerprint == data.plan(t, "SELECT COUNT(*) FROM visits "+tail, hugeRho).Fingerprint; reused != wasRight {
+		newer := data.plan(t, "SELECT COUNT(*) FROM visits "+tail, hugeRho)
+		if reused := older.Fingerprint == newer.Fingerprint; reused != (wasRight && !hasStrays(newer)) {
 			t.Errorf("%s: whether the answer of sampler 2 is reused is %v", tail, reused)
 		}
 		if !slices.Equal(got.Partial, want) || (got.Notes == nil) != (want == nil) {

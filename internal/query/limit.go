@@ -86,7 +86,7 @@ func (p *allowance) spend(n *expr.Node, steps int) {
 func (p *planner) checkLimits(keys []*expr.Node) {
 	groups := p.Scan.Groups()
 	if !p.statement.isPart {
-		checkResultCells(min(groups, p.result.Limit), len(p.result.Columns))
+		checkResultCells(min(p.result.DeclaredGroups(), p.result.Limit), len(p.result.Columns))
 	}
 	terms := filterTerms(MaxFilterTerms)
 	terms.add(p.Scan.Where, 1)

@@ -179,9 +179,9 @@ func TestTheTopPairsOfRegionAndDiagnosisCanBeAskedFor(t *testing.T) {
 	}
 }
 
-// A table of running totals doubles at 2²³ groups, which is 114 facilities.
+// A table of running totals doubles at 2²³ groups, which is 113 facilities and NULL.
 func TestTheTopTenOfAnyProductUpToTheLimitCanBeAskedFor(t *testing.T) {
-	for _, facilities := range []int{113, 116, 146, 226} {
+	for _, facilities := range []int{112, 116, 146, 225} {
 		table := must(schema.Parse(fmt.Appendf(nil, `{name: visits, cap: {rho: 1}, unit: {column: id, protect: day, rows_per_day: 1}, day: {column: day}, columns: {
 			facility: {type: integer, min: 1, max: %d}, diagnosis: {type: integer, min: 1, max: 74000}, cost: {type: integer, min: 0, max: 50000}}}`, facilities)))
 		if _, err := prepare("SELECT facility, diagnosis, SUM(cost) FROM visits GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10", table, threeYears, privacy.Ask{Rho: "0.01"}); err != nil {

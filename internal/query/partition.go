@@ -19,7 +19,9 @@ type class struct {
 	// listed says that the class gets a group even if no other shares its tuple.
 	// It is false where only an undeclared NULL would make the group.
 	listed bool
-	group  int // −1 if none
+	// isStray says that a class which is not listed gets a group all the same, as the answer's stray one.
+	isStray bool
+	group   int // −1 if none
 }
 
 // partition groups rows by the values of an expression, in ascending order. It returns false if there are more than about most groups.
@@ -52,8 +54,9 @@ func groupClasses(classes []class, variable, most int) (d answer.Dimension, ok b
 			equal++
 		}
 		group := -1
-		if slices.ContainsFunc(sorted[:equal], func(c *class) bool { return c.listed }) || equal == len(sorted) && d.Values == nil {
-			group = d.Key.Groups
+		isListed := slices.ContainsFunc(sorted[:equal], func(c *class) bool { return c.listed }) || equal == len(sorted) && d.Values == nil
+		if isListed || slices.ContainsFunc(sorted[:equal], func(c *class) bool { return c.isStray }) {
+			group, d.HasStray = d.Key.Groups, !isListed // its values are all NULL, and so sort last
 			for _, v := range sorted[0].tuple {
 				if v.Text() != "" { // which may be a small part of a long text
 					v = expr.String(strings.Clone(v.Text()))
@@ -77,7 +80,7 @@ func groupClasses(classes []class, variable, most int) (d answer.Dimension, ok b
 			d.Key.Cases = append(d.Key.Cases, scan.Case{When: c.when, Group: uint32(c.group)})
 		}
 	}
-	return d, d.Key.Groups <= most
+	return d, d.DeclaredGroups() <= most
 }
 
 func (x *evaluator) classesOfCodes(nodes []*expr.Node, most int) (classes []class) {
@@ -120,7 +123,7 @@ func (x *evaluator) classesOfRows(classes []class, when *scan.Filter, n *expr.No
 	switch {
 	case when == noRow:
 	case n.Op == expr.Constant:
-		return append(classes, class{when: when, tuple: []expr.Value{n.Value}, truths: []expr.Range{n.Truth()}, listed: !n.Value.IsNull() || x.declared(when)})
+		return append(classes, class{when: when, tuple: []expr.Value{n.Value}, truths: []expr.Range{n.Truth()}, listed: !n.Value.IsNull() || x.passesWith(x.IsNullable, when)})
 	case n.Type == expr.Boolean:
 		for _, v := range []expr.Value{expr.Bool(false), expr.Bool(true), expr.Null} {
 			branches = append(branches, branch{x.filter(n, v.Truth()), expr.NewConstant(v, n.Type, n.Offset)})

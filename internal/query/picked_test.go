@@ -68,10 +68,10 @@ func TestOnlyPickedRowsAreWidenedAndMarked(t *testing.T) {
 		"AVG(age) FROM visits WHERE sex = 'F' GROUP BY sex HAVING COALESCE(AVG(age), 0) >= 0":       "1, 3",
 		"MEDIAN(age) FROM visits WHERE sex = 'M' GROUP BY sex HAVING COALESCE(MEDIAN(age), 0) >= 0": "2-3",
 		"sex FROM visits WHERE sex = 'F' GROUP BY sex ORDER BY COUNT(*) DESC OFFSET 1":              "1-2",
-		"COUNT(*) FROM visits GROUP BY sex ORDER BY 1":                                              "",
-		"COUNT(*) FROM visits GROUP BY sex ORDER BY 1 LIMIT 3":                                      "",
-		"COUNT(*) FROM visits GROUP BY sex ORDER BY sex, 1 LIMIT 2":                                 "",
-		"COUNT(*) FROM visits GROUP BY sex HAVING sex <> 'X'":                                       "",
+		"COUNT(*) FROM visits WHERE sex IS NOT NULL GROUP BY sex ORDER BY 1":                        "",
+		"COUNT(*) FROM visits WHERE sex IS NOT NULL GROUP BY sex ORDER BY 1 LIMIT 3":                "",
+		"COUNT(*) FROM visits WHERE sex IS NOT NULL GROUP BY sex ORDER BY sex, 1 LIMIT 2":           "",
+		"COUNT(*) FROM visits WHERE sex IS NOT NULL GROUP BY sex HAVING sex <> 'X'":                 "",
 	} {
 		ask := privacy.Ask{Rho: "1"}
 		plan := data.plan(t, "SELECT "+tail, ask)

@@ -61,9 +61,10 @@ func (p *planner) plan() {
 	p.where = p.condition(where)
 	p.passing = p.where
 	p.Scan = &scan.Scan{Days: p.Days, Where: orNil(p.where)}
-	p.keyPlanner().planKeys(keys, where)
+	grouping := p.keyPlanner()
+	grouping.planKeys(keys, where)
 	p.bindKeyTests(keys)
-	p.findRuledOut(keys)
+	p.findRuledOut(keys, grouping.onlyNull)
 	draft := p.draft()
 	draft.checkDigits()
 	draft.recheckResults()
@@ -90,7 +91,7 @@ type draft struct {
 func (p *planner) draft() draft { return draft{p.evaluator, p.Scan, p.result, p.where} }
 
 func (p *planner) keyPlanner() *keyPlanner {
-	keys := &keyPlanner{draft: p.draft(), omitsGroups: !p.statement.flat, isPart: p.statement.isPart}
+	keys := &keyPlanner{draft: p.draft(), omitsGroups: !p.statement.flat, isPart: p.statement.isPart, onlyNull: map[int]int{}}
 	if source, isDerived := p.source.(*derivedRows); isDerived {
 		keys.daysWithRows = source.derived.DaysWithRows
 	}

@@ -15,13 +15,13 @@ import (
 // mostRuledOutSteps limits that search. A step takes about 40 ns.
 const mostRuledOutSteps = 10_000_000
 
-// findRuledOut sets the plan's ruledOut.
-func (p *planner) findRuledOut(keys []*expr.Node) {
+// findRuledOut sets the plan's ruledOut. For onlyNull, see keyPlanner.
+func (p *planner) findRuledOut(keys []*expr.Node, onlyNull map[int]int) {
 	if !p.statement.countsGroups || len(keys) == 0 || p.accepted && !p.rules.Has(expr.Sampler060) {
 		return
 	}
 	unnamed := p.ruleOutGroups(keys)
-	if more := p.unnamedGroupsOfOneColumn(keys); more != nil && p.rules.Mends(expr.Sampler070) {
+	if more := p.unnamedGroupsOfOneColumn(keys, onlyNull); more != nil && p.rules.Mends(expr.Sampler070) {
 		unnamed = slices.Compact(slices.Sorted(slices.Values(append(unnamed, more...))))
 	}
 	p.listIfOccupied(unnamed)
@@ -48,32 +48,34 @@ func (p *planner) ruleOutGroups(keys []*expr.Node) (unnamed []int) {
 		syntax.Refuse(syntax.TooComplex, p.statement.Aggregates[0].Select.GroupBy[0].Offset, "the outer query would count empty groups too, and it is too hard to tell which groups the conditions allow: "+
 			"test the keys themselves in WHERE, group more coarsely, or select the groups and combine them yourself")
 	}
-	if p.result.RuledOut = ruledOut; !slices.Contains(ruledOut, false) {
-		refuseNoRows(nil)
+	p.result.RuledOut = ruledOut
+	for group, isOut := range ruledOut {
+		if !isOut && !p.result.IsStray(group) {
+			return unnamed
+		}
 	}
-	return unnamed
+	refuseNoRows(nil)
+	return nil
 }
 
-// unnamedGroupsOfOneColumn tries what searchGroups skips. The planner lists such keys by their column's codes, and NULL is always among those.
-// A single key names each of its groups. If the search runs out of steps, all groups stay.
-func (p *planner) unnamedGroupsOfOneColumn(keys []*expr.Node) (groups []int) {
-	if _, isDerived := p.source.(*derivedRows); isDerived || len(p.binding.groupBy) < 2 {
+// unnamedGroupsOfOneColumn finds those among the keys that searchGroups skips. The planner has tried each code of their column, so this takes no search.
+func (p *planner) unnamedGroupsOfOneColumn(keys []*expr.Node, onlyNull map[int]int) []int {
+	if _, isDerived := p.source.(*derivedRows); isDerived || len(onlyNull) == 0 {
 		return nil
 	}
-	before, spend := p.pauser.total, p.limitedSteps()
-	syntax.RefuseOnlyIf(func() bool { return false }, func() {
-		all, needsNull := slices.Repeat([]bool{true}, p.Scan.Groups()), make([]bool, p.Scan.Groups())
-		for _, problem := range ruledout.Problems(p.statement.Aggregates[0], p.Days, ruledout.DeclaredNulls, spend) {
-			if problem.ReadsOneColumn() && len(problem.Keys) > 1 && !problem.IsInDoubt {
-				p.markRuledOut(keys, problem, all, needsNull, spend)
+	needsNull, ruledOut := make([]bool, p.Scan.Groups()), make([]bool, p.Scan.Groups())
+	copy(ruledOut, p.result.RuledOut)
+	stride := len(needsNull)
+	for _, key := range p.Scan.Keys {
+		stride /= key.Groups
+		if digit, has := onlyNull[key.Column+1]; has && key.Cases == nil {
+			for group := range needsNull {
+				needsNull[group] = needsNull[group] || group/stride%key.Groups == digit
 			}
 		}
-		if slices.Contains(needsNull, true) {
-			ruledOut := make([]bool, len(all))
-			copy(ruledOut, p.result.RuledOut)
-			groups = p.unnamedGroups(keys, needsNull, ruledOut)
-		}
-	})
+	}
+	before := p.pauser.total
+	groups := p.unnamedGroups(keys, needsNull, ruledOut)
 	p.pauser.total = before // so that no query which sampler 5 planned passes the limit on planning
 	return groups
 }
@@ -167,7 +169,7 @@ func (p *planner) markRuledOut(keys []*expr.Node, problem *ruledout.Problem, amo
 }
 
 // listsOfValues returns the different lists of values that the terms of GROUP BY at some positions have, and which of them each group has.
-// That is -1 for a group that is not among those to try, or that groupTests leave out.
+// That is -1 for a group that is not among those to try, that is stray, or that groupTests leave out.
 func (p *planner) listsOfValues(keys []*expr.Node, positions []int, among []bool, spend func(int)) (lists [][]expr.Value, listOf []int) {
 	terms := make([]*expr.Node, len(positions))
 	for i, position := range positions {
@@ -184,7 +186,7 @@ func (p *planner) listsOfValues(keys []*expr.Node, positions []int, among []bool
 			p.result.LoadKeys(&d, values, digits%d.Key.Groups)
 			digits /= d.Key.Groups
 		}
-		if !among[group] || !p.result.PassesGroupTests(values) {
+		if !among[group] || p.result.IsStray(group) || !p.result.PassesGroupTests(values) {
 			listOf = append(listOf, -1)
 			continue
 		}

@@ -63,7 +63,9 @@ func TestASliceChangesNoAnswer(t *testing.T) {
 		if err != nil || wholeErr != nil || plan.Slice == "" || plan.Cells > 5000 {
 			continue
 		}
-		sliced++
+		if sliced++; hasStrays(plan) {
+			whole = must(Prepare(statement.Unsliced(), schema.Of(table), clinic.Days, privacy.Ask{Rho: "0.05"}))
+		}
 		var results [2][][]privacy.Int128
 		for i, p := range []*Plan{plan, whole} {
 			random, days, rows := rand.New(rand.NewPCG(seed, 7)), make([]day.Day, 60), make([]column.Rows, 60)

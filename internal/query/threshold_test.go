@@ -157,7 +157,7 @@ func wantSameProgramUnlessMended(t *testing.T, sql string) {
 	if err != nil {
 		return
 	}
-	if isReused := older.Fingerprint == today.Fingerprint; isReused == older.IsOutdated() || isReused && !reflect.DeepEqual(older.Program, today.Program) {
+	if isReused := older.Fingerprint == today.Fingerprint; isReused == (older.IsOutdated() || hasStrays(today)) || isReused && !reflect.DeepEqual(older.Program, today.Program) {
 		t.Errorf("an answer of sampler 4 is reused wrongly, or not at all: %s", sql)
 	}
 }

@@ -31,10 +31,22 @@ func ReplanWaiting(statement *Statement, dataset *schema.Dataset, ask privacy.As
 		mended, err = PrepareCharged(statement, dataset, priced)
 	}
 	if errors.Is(err, errOtherNoise) ||
-		err == nil && (!slices.EqualFunc(mended.Parts(), older.Parts(), sameNoises) || mended.PicksRows() && ask.Error != "") {
+		err == nil && (!slices.EqualFunc(mended.Parts(), older.Parts(), isCoveredBy) || mended.PicksRows() && ask.Error != "") {
 		return 0, nil, ErrOutdated
 	}
 	return statement.sampler, today, err
+}
+
+// isCoveredBy reports whether the price of an older plan covers a mended one. That may have been a wide charge, which grows with the groups that a patient can be in.
+func isCoveredBy(mended, older *Plan) bool {
+	wholeDays := func(p *Plan) []float64 {
+		if p.Program == nil {
+			return p.wholeDaysOfScan()
+		}
+		return p.wholeDays
+	}
+	return sameNoises(mended, older) && (mended.Scan.Groups() <= older.Scan.Groups() ||
+		slices.EqualFunc(wholeDays(mended), wholeDays(older), func(now, paid float64) bool { return now <= paid }))
 }
 
 func sameNoises(a, b *Plan) bool {

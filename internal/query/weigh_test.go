@@ -178,7 +178,7 @@ func hungryQueries() []string {
 	scattered := everyOther(130, func(i int) string { return fmt.Sprint(100 * i) })
 	return []string{
 		"SELECT " + products + " FROM visits GROUP BY wait_minutes % 2, (200 - age) % 3",
-		"SELECT " + products + " FROM visits GROUP BY FLOOR(cost / 50)::int * 633 % 1024, sex",
+		"SELECT " + products + " FROM visits WHERE sex IS NOT NULL GROUP BY FLOOR(cost / 50)::int * 633 % 1024, sex",
 		"SELECT " + filtered + " FROM visits GROUP BY FLOOR(cost / 50)::int * 633 % 1024",
 		"SELECT " + everyOther(40, func(i int) string {
 			return fmt.Sprintf("COUNT(*) FILTER (WHERE cost IN (%s, %d.5))", scattered, i)

@@ -53,7 +53,7 @@ type Column struct {
 	// Known has the vocabulary's IDs, and OfDomain those of the Domain, so that a load can report a Concept's others. Only the client of a load sets them.
 	Known, OfDomain *vocabulary.IDSet `json:"-"`
 
-	// Nullable gives the column a NULL group in GROUP BY.
+	// Nullable has GROUP BY list a NULL group even if that may be empty.
 	Nullable bool `json:"nullable,omitempty"`
 	// Shared says that several patients can have the same ID, as they can a provider's. A query may then not take it for the patient.
 	Shared bool `json:"shared,omitempty"`

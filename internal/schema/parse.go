@@ -187,7 +187,7 @@ func (p *parser) column(name, node *yaml.Node) Column {
 			column.Values = append(column.Values, value)
 		}
 	}
-	if fields["nullable"] == nil { // GROUP BY would otherwise leave out the rows that the schema itself makes NULL
+	if fields["nullable"] == nil { // GROUP BY could otherwise hide the rows that the schema itself makes NULL
 		column.Nullable = column.declaresNulls() || column.Type == Concept
 	}
 	if err := column.validateDomain(); err != nil {

@@ -6,9 +6,9 @@
 
 **Cause.** Only NULL reaches both `ELSE`s. `searchGroups` skips keys that read one column, since the planner has tried that column's codes. But NULL is always among those, so [the rule for unnamed groups](outer-query-drops-a-group-of-empty-values.md) never saw this one.
 
-**Fix.** A further search tries just the skipped keys, where two or more read one column. Under sampler 6, an unnamed group that it finds counts only if its noisy count shows rows. Older answers to such a query are not reused, and their retries keep their bytes.
-The search is separate, and its steps don't count against the limit on planning, so that it changes no other query.
+**Fix.** Where two or more keys read one column, the planner notes the group that only its NULL fills. Under sampler 6, such a group that is unnamed counts only if its noisy count shows rows. Older answers to such a query are not reused, and their retries keep their bytes.
+The first fix used a further search, which gave up after 10 million steps and let the group count: 8,000 groups read 8,001. The planner has already tried every code, so no search is needed.
 
-**What it costs.** Such a query with no plain count is now refused, as its like over several columns is. If the search passes 10 million steps, the group counts as before.
+**What it costs.** Such a query with no plain count is now refused, as its like over several columns is.
 
 **Test.** `TestAnOuterMeanCountsEmptyValuesOfOneColumnOnlyIfTheyHaveRows` in `internal/query` got 1.33 for 2 without the fix.

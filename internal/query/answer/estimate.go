@@ -67,6 +67,10 @@ type estimator struct {
 	halfWidth, totalMargin               float64
 	rowsMargin, sumMargin, squaresMargin float64
 	given                                []estimate // by group, for a quantile or for a mean in an excerpt
+
+	// For a quantile: its tree, and the noisy count of the rows in each group's.
+	tree   *QuantileTree
+	ranked []float64
 }
 
 func newEstimator(a *Aggregate, noises []privacy.Noise, noisy [][]privacy.Int128) estimator {

@@ -58,6 +58,7 @@ func (s *Select) addNoise(job Job) *result {
 		t := &s.Trees[i]
 		t.release(job.Scans[0].Exact.Cells(t.Measure), r.groups, job.Noises, stream, r.estimators)
 	}
+	r.hidden = r.hiddenStrays()
 	return r
 }
 

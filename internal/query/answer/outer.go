@@ -93,7 +93,7 @@ func (r *result) rows(added int) []tree.Row {
 	rows := make([]tree.Row, 0, r.groups)
 	empty := r.takenForEmpty()
 	for group := range r.groups {
-		if r.loadKeys(group); !r.isListed(group) || empty[group] {
+		if r.loadKeys(group); !r.isListed(group) || empty[group] || r.isHidden(group) {
 			continue
 		}
 		r.loadAggregates(group)
@@ -145,12 +145,9 @@ func (r *result) takenForEmpty() map[int]bool {
 	if r.IfOccupied.Groups == nil {
 		return nil
 	}
-	count, empty := &r.estimators[r.IfOccupied.Count], map[int]bool{}
-	together := *count.Aggregate
-	together.Picked, together.Joint = true, rarer*len(r.IfOccupied.Groups)
-	margin := together.totalMargin(r.noises)
+	hasRows, empty := r.testOfRows(r.IfOccupied.Count, rarer*len(r.IfOccupied.Groups)), map[int]bool{}
 	for _, group := range r.IfOccupied.Groups {
-		empty[group] = count.units(group).Float64() <= margin
+		empty[group] = !hasRows(group)
 	}
 	return empty
 }

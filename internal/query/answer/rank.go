@@ -180,8 +180,9 @@ func (t *QuantileTree) release(cells []scan.Cell, groups int, noises []privacy.N
 		families := min((t.Bins+span*t.Fanout-1)/(span*t.Fanout), searchesPerQuantile*len(t.Aggregates))
 		noisy.levels[i] = noisyLevel{span: span, counts: make([]privacy.Int128, families*t.Fanout)}
 	}
+	ranked := make([]float64, groups)
 	for _, a := range t.Aggregates {
-		estimators[a].given = make([]estimate, groups)
+		estimators[a].given, estimators[a].tree, estimators[a].ranked = make([]estimate, groups), t, ranked
 	}
 	margins, stride := make([]float64, len(t.Aggregates)), len(cells)/groups
 	for i, a := range t.Aggregates {
@@ -199,6 +200,9 @@ func (t *QuantileTree) release(cells []scan.Cell, groups int, noises []privacy.N
 		}
 		for i, a := range t.Aggregates {
 			estimators[a].given[group] = noisy.quantile(estimators[a].Aggregate, margins[i])
+		}
+		if t.Bins > 0 {
+			ranked[group] = total(noisy.family(&noisy.levels[0], 0))
 		}
 	}
 }

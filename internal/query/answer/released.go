@@ -18,12 +18,14 @@ var ErrNoExcerpt = errors.New("the answer does not hold all that the query asks"
 
 // FromTotals returns the answer that some noisy totals give, by statistic and group. The Select must have no Trees.
 func (s *Select) FromTotals(noises []privacy.Noise, noisy [][]privacy.Int128, notes []string) []byte {
-	return s.newResult(noises, noisy).answer(notes)
+	r := s.newResult(noises, noisy)
+	r.hidden = r.hiddenStrays()
+	return r.answer(notes)
 }
 
 // Source is a released answer that holds another, and where that other's numbers are in it.
 type Source struct {
-	// Select shows every group, and every aggregate as it is. It has only counts, sums and means.
+	// Select shows every group but the stray ones, and every aggregate as it is. It has only counts, sums and means.
 	Select *Select
 	Noises []privacy.Noise // that were drawn
 	Text   []byte
@@ -34,15 +36,27 @@ type Source struct {
 // Excerpt returns the answer that a source holds. The noises are the source's, for the Select's own statistics.
 func (s *Select) Excerpt(noises []privacy.Noise, from Source, notes []string) ([]byte, error) {
 	whole := from.Select
-	shown, err := whole.readShown(from.Text, from.Noises)
-	if err != nil {
+	var shown shownAnswer
+	if err := json.Unmarshal(from.Text, &shown); err != nil {
 		return nil, err
 	}
+	rowOf := whole.rowsOfGroups(shown)
+	if rowOf == nil {
+		return nil, ErrNoExcerpt
+	}
 	r := s.newResult(noises, nil)
+	rows := slices.Repeat([]int{-1}, r.groups)
+	r.hidden = make([]bool, r.groups)
+	for group, same := range from.Groups {
+		if same >= 0 {
+			rows[group] = rowOf[same]
+		}
+		r.hidden[group] = rows[group] < 0 && s.IsStray(group)
+	}
 	for i, same := range from.Aggregates {
 		if e, column := &r.estimators[i], whole.ColumnOf(whole.FirstSlot()+same); e.Kind == Mean {
-			e.takeMeans(shown, column, from.Groups, newEstimator(whole.Aggregates[same], from.Noises, nil))
-		} else if !e.takeTotals(shown, column, from.Groups) {
+			e.takeMeans(shown, column, rows, newEstimator(whole.Aggregates[same], from.Noises, nil))
+		} else if !e.takeTotals(shown, column, rows) {
 			return nil, ErrNoExcerpt
 		}
 	}
@@ -52,23 +66,26 @@ func (s *Select) Excerpt(noises []privacy.Noise, from Source, notes []string) ([
 // mostExactUnits is the largest total whose printed digits are sure to give its units back.
 const mostExactUnits = 1e14
 
-// shownAnswer is a whole answer, with its rows in the order of their groups.
+// shownAnswer is a whole answer.
 type shownAnswer struct {
 	Rows      [][]json.RawMessage
 	Intervals [][][2]float64
 }
 
-// readShown reads the Select's own answer, and undoes its ORDER BY.
-func (s *Select) readShown(answer []byte, noises []privacy.Noise) (shown shownAnswer, err error) {
-	if err := json.Unmarshal(answer, &shown); err != nil {
-		return shown, err
+// rowsOfGroups takes the Select's own answer. It returns the row of each group, or −1 for a hidden one. It returns nil if the answer does not tell which is which.
+func (s *Select) rowsOfGroups(shown shownAnswer) []int {
+	if len(shown.Rows) < s.DeclaredGroups() || len(shown.Intervals) != len(shown.Rows) {
+		return nil
 	}
-	r := s.newResult(noises, nil)
-	if len(shown.Rows) != r.groups || len(shown.Intervals) != r.groups {
-		return shown, ErrNoExcerpt
-	}
-	if s.Order == nil {
-		return shown, nil
+	r := s.newKeys()
+	rows, matched := slices.Repeat([]int{-1}, r.groups), 0
+	if s.Order == nil && (len(shown.Rows) == r.groups || len(shown.Rows) == s.DeclaredGroups()) {
+		for group := range rows {
+			if len(shown.Rows) == r.groups || !s.IsStray(group) {
+				rows[group], matched = matched, matched+1
+			}
+		}
+		return rows
 	}
 	label := func(cell func(text []byte, output int) []byte) string {
 		var text []byte
@@ -83,18 +100,21 @@ func (s *Select) readShown(answer []byte, noises []privacy.Noise) (shown shownAn
 	for row, cells := range shown.Rows {
 		rowOf[label(func(text []byte, output int) []byte { return append(text, cells[output]...) })] = row
 	}
-	var ordered shownAnswer
-	for group := range r.groups {
+	for group := range rows {
 		r.loadKeys(group)
 		row, found := rowOf[label(func(text []byte, output int) []byte {
 			return s.appendValue(text, s.Columns[output].Value.Eval(r.values), s.Columns[output].Value.Type)
 		})]
-		if !found || len(rowOf) < r.groups {
-			return shown, ErrNoExcerpt
+		if found {
+			rows[group], matched = row, matched+1
+		} else if !s.IsStray(group) {
+			return nil
 		}
-		ordered.Rows, ordered.Intervals = append(ordered.Rows, shown.Rows[row]), append(ordered.Intervals, shown.Intervals[row])
 	}
-	return ordered, nil
+	if matched != len(shown.Rows) || len(rowOf) != matched {
+		return nil
+	}
+	return rows
 }
 
 // takeTotals makes a count or a sum read a column of a whole answer. It reports false if that has lost digits.

@@ -22,6 +22,7 @@ type result struct {
 	noises     []privacy.Noise
 	groups     int
 	estimators []estimator
+	hidden     []bool // see hiddenStrays
 
 	// The variables of the group that was loaded last.
 	values []expr.Value
@@ -80,7 +81,7 @@ func (r *result) selectGroups() []int32 {
 	// rank after the first one cut are passed over.
 	firstCut, leading := ranked{group: -1}, r.leadingTotal()
 	for group := range r.groups {
-		if firstCut.group >= 0 && leading != nil && leading.ranksAfter(group, int(firstCut.group), r.Order[0].Descending) {
+		if r.isHidden(group) || firstCut.group >= 0 && leading != nil && leading.ranksAfter(group, int(firstCut.group), r.Order[0].Descending) {
 			continue
 		}
 		if r.Having != nil || r.Order != nil {

@@ -51,6 +51,8 @@ type Dimension struct {
 	// Values holds each group's value for each of the slots. It is nil for a
 	// plain column, whose groups are its codes.
 	Values []expr.Value
+	// HasStray says that the last group is a stray one. See stray.go.
+	HasStray bool
 	// CutEnds has, by group, the ends whose cut period it can have rows in. It is nil if all can. Only samplers 1 and 2 mark rows by it.
 	CutEnds []RangeEnds
 }

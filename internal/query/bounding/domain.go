@@ -21,7 +21,7 @@ type Domain struct {
 // Nullness says whether a value can be NULL.
 type Nullness uint8
 
-// Any stored column can hold NULL, but only a column that is declared nullable gets a group for it.
+// Any stored column can hold NULL, but an answer always lists a group for it only if the column is declared nullable.
 const (
 	NeverNull Nullness = iota
 	UndeclaredNull

@@ -19,6 +19,8 @@ type Variables struct {
 	Schema *schema.Schema
 	// TableDays is the range of the table's day, whose first has the code 0. That of a derived table can be narrower than the days that pay.
 	TableDays day.Range
+	// NeverNull marks the columns of a derived table in which no row has NULL.
+	NeverNull []bool
 }
 
 // FirstSlot returns the first variable that belongs to a group, and not to a row.
@@ -53,6 +55,15 @@ func (v *Variables) IsNullable(variable int) bool {
 	return variable != Day && v.Schema.Columns[variable-1].Nullable
 }
 
+// MayBeNull reports whether a row can have NULL. A load accepts it in any column but the start of a span.
+func (v *Variables) MayBeNull(variable int) bool {
+	if variable == Day || v.NeverNull != nil && v.NeverNull[variable-1] {
+		return false
+	}
+	start, _, lasts := v.Schema.Ends()
+	return v.IsNullable(variable) || !lasts || variable-1 != start
+}
+
 // Decode returns the value that a code stands for.
 func (v *Variables) Decode(variable int, code uint32) expr.Value {
 	if variable == Day {
@@ -70,7 +81,7 @@ func (v *Variables) Decode(variable int, code uint32) expr.Value {
 	}
 }
 
-// PlainKey returns the key of GROUP BY on a column as it is.
+// PlainKey returns the key of GROUP BY on a column as it is, but for a stray group.
 func (v *Variables) PlainKey(index int) scan.Key {
 	key := scan.Key{Column: index, Groups: int(v.Size(index + 1))}
 	if v.IsNullable(index + 1) {

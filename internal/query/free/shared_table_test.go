@@ -129,8 +129,12 @@ func TestExactSharedTablesGiveWhatAScanGives(t *testing.T) {
 				tables, withTotals = append(tables, buy(part, total, privacy.MaxRho)), withTotals+1
 			}
 		}
-		got, _ := fromTables(part, plan, 0, tables...)
-		want := clinic.DecodeAnswer(querytest.Silenced(plan).Release(data.Scan(plan), privacy.Seed{}, nil))
+		got, blend := fromTables(part, plan, 0, tables...)
+		var exact [][]privacy.Int128
+		for _, s := range selectOf(plan).result.Statistics {
+			exact = append(exact, s.Exact(data.Scan(plan), plan.Scan.Groups()))
+		}
+		want := clinic.DecodeAnswer(selectOf(plan).result.FromTotals(blend.noises, exact, nil)) // whose margin decides which stray groups show
 		same := func(a, b any) bool {
 			x, isNumber := a.(float64)
 			y, alsoNumber := b.(float64)

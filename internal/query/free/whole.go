@@ -181,12 +181,12 @@ func (p *selectPlan) codesOfGroups(f *scan.Filter) []int {
 // opened returns a signature with one condition turned into a key. That key is the last, unless it takes another's place.
 func (p *selectPlan) opened(own signature, condition int) signature {
 	index := p.Conditions()[condition].Column
-	key := p.result.PlainKey(index)
+	d := p.result.PlainDimension(index)
 	own.conditions, own.keys = slices.Delete(slices.Clone(own.conditions), condition, condition+1), slices.Clone(own.keys)
 	if at := p.keyOn(index); at >= 0 {
-		own.keys[at] = sha256.Sum256(appendKey(nil, &key))
+		own.keys[at] = digestOf(&d)
 	} else {
-		own.keys = append(own.keys, sha256.Sum256(appendKey(nil, &key)))
+		own.keys = append(own.keys, digestOf(&d))
 	}
 	return own
 }
@@ -195,8 +195,8 @@ func (p *selectPlan) signature() (s signature) {
 	for _, f := range p.Conditions() {
 		s.conditions = append(s.conditions, sha256.Sum256(appendFilter(nil, f)))
 	}
-	for i := range p.Scan.Keys {
-		s.keys = append(s.keys, sha256.Sum256(appendKey(nil, &p.Scan.Keys[i])))
+	for i := range p.result.Dimensions {
+		s.keys = append(s.keys, digestOf(&p.result.Dimensions[i]))
 	}
 	var measures []digest
 	for _, m := range p.Scan.Measures {
@@ -220,6 +220,14 @@ func (p *selectPlan) signature() (s signature) {
 		s.aggregates = append(s.aggregates, sha256.Sum256(text))
 	}
 	return s
+}
+
+func digestOf(d *answer.Dimension) digest {
+	text := appendKey(nil, &d.Key)
+	if d.HasStray {
+		text = append(text, 0)
+	}
+	return sha256.Sum256(text)
 }
 
 func appendNumbers(text []byte, numbers ...int64) []byte {

@@ -32,6 +32,7 @@ type deriver struct {
 	table   *schema.Schema
 	program *cohort.Program
 
+	neverNull   []bool       // see Derived
 	rounded     []string     // see Derived
 	roundedKeys []*tree.Expr // that stand for cut values
 	replaced    []replacement
@@ -105,6 +106,7 @@ func (l *lowering) derive(root rows, original *syntax.Select, counted *tree.Colu
 	}
 	s.Having = d.ofGroup(d.withPlaces(s.Having))
 
+	derived.NeverNull = d.neverNull
 	if derived.Rounded, derived.RoundsKey = d.rounded, d.roundedKeys != nil; derived.RoundsKey {
 		d.checkRoundedKeys(&s)
 	}

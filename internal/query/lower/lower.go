@@ -63,6 +63,8 @@ type Derived struct {
 	CountsByDay bool
 	// TrustedKeys names the keys whose values are each taken to be one patient's.
 	TrustedKeys []string
+	// NeverNull marks the columns in which no row has NULL.
+	NeverNull []bool
 	// Rounded names the columns that hold their values only to the nearest unit.
 	Rounded []string
 	// RoundsKey says that a key, too, is held only so.

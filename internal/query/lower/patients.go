@@ -206,7 +206,7 @@ func (l *lowering) partitioned(relation *tree.Relation, input rows, keys []*tree
 	if ids != nil {
 		l.noteTrustedID(ids[0])
 		if test := either(hasID...); asWhere(test) != nil && l.rules.Mends(expr.Sampler070) {
-			return filtered(input, test) // as in any column that is not nullable, rows with NULL are in no group
+			return filtered(input, test) // rows with no ID are in no group
 		}
 		return input
 	}

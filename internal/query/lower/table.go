@@ -130,7 +130,8 @@ func renumber(e *cohort.Expr, numbers []int64) *cohort.Expr {
 
 // column returns a reference to the column with a declaration and a code, which it adds unless the table has it.
 func (d *deriver) column(declared schema.Column, code *cohort.Expr, offset int) *tree.Expr {
-	declared.Nullable = d.analysis.Of(code, d.analysis.Columns(d.root.node)).Null == bounding.DeclaredNull
+	null := d.analysis.Of(code, d.analysis.Columns(d.root.node)).Null
+	declared.Nullable = null == bounding.DeclaredNull
 	for i, other := range d.table.Columns {
 		if declared.Name = other.Name; reflect.DeepEqual(d.program.Columns[i].Value, code) && reflect.DeepEqual(other, declared) {
 			return d.reference(declared.Name, offset)
@@ -140,7 +141,7 @@ func (d *deriver) column(declared schema.Column, code *cohort.Expr, offset int) 
 		syntax.Refuse(syntax.TooComplex, offset, "the aggregates read more than %d different values of a row: ask for fewer", schema.MaxColumns)
 	}
 	declared.Name = "derived " + strconv.Itoa(len(d.table.Columns))
-	d.table.Columns = append(d.table.Columns, declared)
+	d.table.Columns, d.neverNull = append(d.table.Columns, declared), append(d.neverNull, null == bounding.NeverNull)
 	d.program.Columns = append(d.program.Columns, cohort.Column{Value: code, Size: declared.Size(), Listed: declared.Type == schema.Category})
 	return d.reference(declared.Name, offset)
 }

@@ -42,11 +42,18 @@ func TestAReplannedJobIsFiledWhereItsRepeatLooks(t *testing.T) {
 	}
 }
 
+// unmended is a count whose answer no sampler has changed.
+func unmended() apitypes.JobRequest {
+	request := count()
+	request.SQL = "SELECT sex, COUNT(*) FROM visits WHERE sex IS NOT NULL GROUP BY sex"
+	return request
+}
+
 func TestAWaitingJobChangesItsSamplerOnlyIfALaterOneMendsIt(t *testing.T) {
 	f, limited := newFixture(t, 1, immediate()), count()
 	limited.SQL, limited.MaxGroups = "SELECT sex, COUNT(DISTINCT patient) FROM visits GROUP BY sex", 1
 	node := f.nodes[0]
-	for _, request := range []apitypes.JobRequest{count(), limited} {
+	for _, request := range []apitypes.JobRequest{unmended(), limited} {
 		newer, err := node.planner.resolve(t.Context(), f.catalog.View(), f.user, request)
 		f.must(err)
 		older := f.resolveUnder(expr.Sampler040, request)
@@ -67,7 +74,7 @@ func TestASeriesGoesOnPastAnAnswerThatIsMended(t *testing.T) {
 	f, limited := newFixture(t, 1, immediate()), count()
 	limited.SQL, limited.MaxGroups = "SELECT sex, COUNT(DISTINCT patient) FROM visits GROUP BY sex", 1
 	node := f.nodes[0]
-	for _, request := range []apitypes.JobRequest{count(), limited} {
+	for _, request := range []apitypes.JobRequest{unmended(), limited} {
 		older := f.resolveUnder(expr.Sampler040, request)
 		version, _ := older.dataset.Version(older.Days)
 		stored := &client.Job{Request: *prepared{resolved: older, dataVersion: version}.request(f.user, "job"), State: client.Reused}
