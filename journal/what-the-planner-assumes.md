@@ -12,7 +12,7 @@ The planner sees no row, so it reasons from the schema. Four wrong answers of 0.
 | A value lies within its bounds, or is NULL. | A load clamps it, and a code can hold nothing else. |
 | A column that is not `nullable` has no NULL. | **Dropped.** Filters, bounds and the search for ruled-out groups allow NULL in any column. Its group is [shown if it stands clear of the noise](groups-of-empty-values.md). |
 | A span's end is at most `max`. | **Dropped.** The top code is 9999-12-31, also in a join to bands. |
-| An `id` belongs to one patient. | A load stops if many of its rows show otherwise (`ingest/sharedids.go`), and `shared: true` drops the assumption. Loads are not compared, so an answer has a note unless the ID is a key. |
+| An `id` belongs to one patient. | A load stops if many of its rows show otherwise (`ingest/sharedids.go`), and `shared: true` drops the assumption. Loads are not compared, so an answer has a note unless the ID is a key. A key of [several senders](bugs/key-that-two-sources-share.md) is not trusted. |
 | An `id` that a subquery is grouped by has a value. | The program leaves out rows that lack one, and a load stops if they are many. |
 | A patient's rows keep to the limits. | A load trims them. Building a slab checks them again (`lanes/slab/limits.go`, `TestRowsPastTheSchemasLimitsAreRefused`), which 0.6.0 already did, though its journal said not. |
 | Spans with `overlap: false` don't overlap. | Nothing, so the join takes the earliest match, and its price holds either way. |

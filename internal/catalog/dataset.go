@@ -88,9 +88,8 @@ type Load struct {
 	covered    day.Range   // see Changed
 	owed       []owedFeeds // see owedOnNewDays
 	// These are the dataset's as of this load. An answer that pins the load quotes them.
-	bound          trim.Bound // trim.Unknown before the dataset's first load that counted its losses
-	expected       *expectations
-	followsSources bool // some source had been named
+	bound    trim.Bound // trim.Unknown before the dataset's first load that counted its losses
+	expected *expectations
 	// keepsExpected says that the load brings no day's rows, so that its days go by the expectations of the loads that did.
 	keepsExpected bool
 }

@@ -51,7 +51,7 @@ func (d *Dataset) add(load Load, isMeasured bool) {
 		content = append(append(content, load.Seed[:]...), digest[:]...)
 	}
 	hash := sha256.Sum256(content)
-	load.History, load.expected, load.followsSources = binary.BigEndian.Uint64(hash[:]), d.expected, len(d.Sources) > 0
+	load.History, load.expected = binary.BigEndian.Uint64(hash[:]), d.expected
 
 	d.noteNight(&load)
 	load.covered, load.owed = d.OpenDays(), d.owedOnNewDays(&load)

@@ -132,8 +132,8 @@ func (v *View) CheckSchemaIsKnown(declared *schema.Dataset) error {
 	if slices.ContainsFunc(declared.Tables, func(table *schema.Schema) bool { return table.Files != schema.Files{} }) && !v.Allows(Release070) {
 		return refuse(CodeUpgrading, `the setting files needs release 0.7.0 on every node: leave it out, or finish the upgrade, which "ration status" shows`)
 	}
-	if declared.HasSharedID() && !v.Allows(Release070) {
-		return refuse(CodeUpgrading, `the setting shared needs release 0.7.0 on every node: finish the upgrade, which "ration status" shows`)
+	if declared.HasScopedID() && !v.Allows(Release070) {
+		return refuse(CodeUpgrading, `the setting shared or global needs release 0.7.0 on every node: finish the upgrade, which "ration status" shows`)
 	}
 	return nil
 }

@@ -160,10 +160,14 @@ func (d *Dataset) Gaps(days day.Range) []Gap {
 	return append(d.sourceGaps(days, last.expected), d.lapses(days, last.expected.statedFeeds())...)
 }
 
-// MayMixSources reports whether the rows of some days may come from several senders. Later loads of other days don't change that.
-func (d *Dataset) MayMixSources(days day.Range) bool {
-	last := d.LastLoad(days)
-	return last != nil && last.followsSources
+// CountSenders counts those that may have rows in a table.
+func (d *dayIndex) CountSenders(table int) (count int) {
+	for _, f := range d.feeds {
+		if f.table == table && f.mayHaveRows {
+			count++
+		}
+	}
+	return count
 }
 
 // lastBringing is LastLoad without the erasures, loads of patients and others that only give days a new version.

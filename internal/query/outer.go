@@ -165,6 +165,7 @@ func planOfParts(s *boundStatement, parts []*Plan) *Plan {
 	p.rules.Sampler = first.Sampler()
 	for _, part := range parts {
 		p.rules.Inherit(&part.rules)
+		p.TrustedKeys = append(p.TrustedKeys, part.TrustedKeys...)
 		hash := part.Hash()
 		p.digest = sha256.Sum256(append(p.digest[:], hash[:]...))
 		p.Days = day.Range{First: min(p.Days.First, part.Days.First), Last: max(p.Days.Last, part.Days.Last)}

@@ -57,6 +57,8 @@ type Column struct {
 	Nullable bool `json:"nullable,omitempty"`
 	// Shared says that several patients can have the same ID, as they can a provider's. A query may then not take it for the patient.
 	Shared bool `json:"shared,omitempty"`
+	// Global says that no two sources give one value of this key to different patients.
+	Global bool `json:"global,omitempty"`
 
 	// The remaining fields matter only to loading. At most one of Source,
 	// YearsBetween and DaysBetween is set; with none, the header is Name.

@@ -199,9 +199,9 @@ func (d *Dataset) validate(validateTable func(*Schema) error) error {
 	return d.validateVocabulary()
 }
 
-// HasSharedID reports whether some column is Shared, which a node of release 0.6 would not know.
-func (d *Dataset) HasSharedID() bool {
+// HasScopedID reports whether some column is Shared or Global, which a node of release 0.6 would not know.
+func (d *Dataset) HasScopedID() bool {
 	return slices.ContainsFunc(d.Tables, func(table *Schema) bool {
-		return slices.ContainsFunc(table.Columns, func(c Column) bool { return c.Shared })
+		return slices.ContainsFunc(table.Columns, func(c Column) bool { return c.Shared || c.Global })
 	})
 }

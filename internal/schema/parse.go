@@ -127,7 +127,7 @@ func (p *parser) unit(node *yaml.Node, ofSeveralTables bool) Unit {
 
 func (p *parser) column(name, node *yaml.Node) Column {
 	what := "column " + name.Value
-	fields := p.fields(node, what, "type", "min max places values values_file nullable source years_between days_between format missing map other undeclared ignore_case literal domain shared")
+	fields := p.fields(node, what, "type", "min max places values values_file nullable source years_between days_between format missing map other undeclared ignore_case literal domain shared global")
 	column := Column{
 		Name:         p.name(name),
 		Type:         Type(p.text(fields["type"])),
@@ -141,6 +141,7 @@ func (p *parser) column(name, node *yaml.Node) Column {
 		Missing:      p.texts(fields["missing"]),
 		Nullable:     p.boolean(fields["nullable"], "nullable"),
 		Shared:       p.boolean(fields["shared"], "shared"),
+		Global:       p.boolean(fields["global"], "global"),
 		IgnoreCase:   p.boolean(fields["ignore_case"], "ignore_case"),
 		Literal:      p.boolean(fields["literal"], "literal"),
 	}

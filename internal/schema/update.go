@@ -242,6 +242,9 @@ func (d *Dataset) ChangesSince(earlier *Dataset) []string {
 			if i < len(before.Columns) && column.Shared && !before.Columns[i].Shared {
 				changes = append(changes, fmt.Sprintf("Made %s shared, so queries no longer take it for one patient's.", d.NameOf(table, column)))
 			}
+			if i < len(before.Columns) && column.Global != before.Columns[i].Global {
+				changes = append(changes, fmt.Sprintf("Changed the setting global of %s.", d.NameOf(table, column)))
+			}
 			if i < len(before.Columns) && column.Domain != before.Columns[i].Domain {
 				changes = append(changes, fmt.Sprintf("Changed the domain of %s, whose concepts GROUP BY lists.", d.NameOf(table, column)))
 			}

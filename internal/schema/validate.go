@@ -239,6 +239,8 @@ func (c *Column) validateMapping() error {
 		return errors.New("only a number or a date that is read from one field has literal")
 	case c.Shared && c.Type != ID:
 		return errors.New("only an id has shared")
+	case c.Global && (c.Type != ID || c.Shared):
+		return errors.New("only an id that is not shared has global")
 	case c.OtherIsRare && (c.Type != Category || c.Other == nil):
 		return errors.New("only a category with other has other_is_rare")
 	case len(c.Missing)+len(c.Map) == 0 && c.Other == nil:

@@ -1,4 +1,4 @@
-# A key that two sources share counted twice, with no note
+# A key that two sources share counted twice
 
 **Found by** a tester of the planner's assumptions.
 
@@ -6,16 +6,21 @@
 
 **Cause.** The planner takes a key's value for one patient's, and a load checks that only within a source.
 
-**Why the count stays.** Each way to PostgreSQL's answer is worse.
+**Options.**
 
-| Option | Why not |
+| Option | Outcome |
 |---|---|
 | Count values across patients | Buckets would exchange their rows' IDs, and how many there are depends on the rows. Joins by that ID would pair strangers' rows, which no price covers. |
 | Refuse the query once a load has found such a value | One patient's row would decide a free refusal. |
-| Refuse it in every dataset with sources | Most have keys that differ anyway, as OMOP's do. |
 | Stop the second source's load | Hospitals that each count from 1 are ordinary. |
+| Hash each key with its source | A laboratory's rows could no longer name a hospital's visit. |
+| Keep the count, with a note | The first fix. The number still differed, and an outer query lost the note. |
+| Refuse by who has loaded the table, which is public | Chosen |
 
-**Fix.** The manual now defines it: a key names a row within its source, as a patient's ID does under `--ids own`. An answer that rests on a key says so, if a source had been named by the load that it pins.
-So the number is unchanged, and still differs from PostgreSQL's.
+**Fix.** A plan names the tables whose key it takes for one patient's. A new job is refused free if one of those has several senders, unless the schema says that the key is `global`. The refusal gives both remedies.
 
-**Test.** `test/known/mended/key-that-two-sources-share-has-no-note.py` checks the note, and `test/known/cases/key-that-two-sources-share-counts-twice.py` shows the number.
+**Cost.** Such a dataset's steward must add that setting, or its analysts must name the patient too. Imported ATLAS cohorts always do.
+
+**Left.** Like `overlap: false`, the setting is the steward's word. And a job that waits for budget while the table's second sender first loads still runs, since stopping it would take planning every waiting job again after each load.
+
+**Test.** `test/known/mended/key-that-two-sources-share-counts-twice.py` counted 400 without the fix.

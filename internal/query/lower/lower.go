@@ -61,8 +61,8 @@ type Derived struct {
 	KeyTests []tree.KeyTest
 	// CountsByDay says that this was asked for, and that the counted rows have a day of their own.
 	CountsByDay bool
-	// TrustedKeys names the keys whose values are each taken to be one patient's.
-	TrustedKeys []string
+	// TrustedKeys has the tables whose key's values are each taken to be one patient's.
+	TrustedKeys []*schema.Schema
 	// NeverNull marks the columns in which no row has NULL.
 	NeverNull []bool
 	// Rounded names the columns that hold their values only to the nearest unit.
@@ -95,7 +95,7 @@ type lowering struct {
 	report      func(steps int) // is spend, for work that has a limit of its own
 	outer       outerQuery      // around the relation that is being lowered
 	notes       []string
-	trustedKeys []string
+	trustedKeys []*schema.Schema
 
 	undeclared Undeclared
 

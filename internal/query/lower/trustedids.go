@@ -11,7 +11,7 @@ import (
 
 // A load stops if patients share the values of an id that is not declared as shared. But it sees only its own rows, and release 0.6.0
 // did not look. So an answer says when it rests on an ID's belonging to one patient, unless the ID is a table's key.
-// A key is unique within each source, so that answer has a note only where there are sources.
+// A key is unique only within each source, unless it is global. So the plan names it, and is refused if its table has several senders.
 
 // noteTrustedID notes each stored column that gives an ID its values. It refuses one whose table's key has the patient too.
 func (l *lowering) noteTrustedID(id *tree.Expr) {
@@ -28,9 +28,11 @@ func (l *lowering) noteTrustedID(id *tree.Expr) {
 		case column.Of.Table.NumbersRowsOfEachPatient(column.Name) && l.rules.Mends(expr.Sampler070):
 			syntax.Refuse(syntax.CrossesPatients, id.Offset, "the key of %s says that patients can share a value of %s: join, group or count by %s too",
 				column.Of.Table.Name, column.Name, l.dataset.Unit.Column)
-		case l.isKey(column.Name):
-			if l.rules.Has(expr.Sampler070) && !slices.Contains(l.trustedKeys, column.Name) {
-				l.trustedKeys = append(l.trustedKeys, column.Name)
+		case slices.ContainsFunc(l.dataset.Tables, hasKey(column.Name)):
+			for _, table := range l.dataset.Tables {
+				if hasKey(column.Name)(table) && !table.Columns[table.Index(column.Name)].Global && l.rules.Has(expr.Sampler070) && !slices.Contains(l.trustedKeys, table) {
+					l.trustedKeys = append(l.trustedKeys, table)
+				}
 			}
 		case l.rules.Mends(expr.Sampler070):
 			l.note("Each %s is taken to belong to one patient, as the schema says. One that several patients have counts as several.", column.Name)
@@ -38,8 +40,8 @@ func (l *lowering) noteTrustedID(id *tree.Expr) {
 	}
 }
 
-func (l *lowering) isKey(name string) bool {
-	return slices.ContainsFunc(l.dataset.Tables, func(table *schema.Schema) bool { return slices.Equal(table.KeyNames(), []string{name}) })
+func hasKey(name string) func(*schema.Schema) bool {
+	return func(table *schema.Schema) bool { return slices.Equal(table.KeyNames(), []string{name}) }
 }
 
 // noteTrustedJoins takes the equalities of IDs in some joins. It notes those between rows that are not known to be one patient's without them.

@@ -20,9 +20,6 @@ func dataNotes(dataset *catalog.Dataset, plan *query.Plan) (notes []string) {
 	if bound, isCounted := dataset.LossBound(plan.Days); isCounted {
 		notes = append(notes, bound.Note())
 	}
-	if len(plan.TrustedKeys) > 0 && dataset.MayMixSources(plan.Days) {
-		notes = append(notes, "Each source numbers its own "+strings.Join(plan.TrustedKeys, " and ")+". A value that two sources give to different patients counts as two.")
-	}
 	return notes
 }
 

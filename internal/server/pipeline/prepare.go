@@ -155,6 +155,9 @@ func (pl *planner) checkRunnable(view *catalog.View, r resolved) (prepared, erro
 	if refusal := checkLoaded(r.dataset, r.Plan, missing); refusal != nil {
 		return p, notInCatalog{refusal, r.Plan, view.Version}
 	}
+	if refusal := checkKeys(r.dataset, r.Plan); refusal != nil {
+		return p, refusal
+	}
 	if r.dataset.KeepsBlocks() && runsProgram(r.Plan) {
 		return p, errMigrating
 	}
