@@ -237,6 +237,24 @@ func TestAnOuterQueryIsRefusedIfRoundingCouldChangeWhatItMakesOfAKey(t *testing.
 	}
 }
 
+func TestArithmeticOnTotalsWithNoNoiseKeepsEveryDigit(t *testing.T) {
+	dataset := eventsOf("a: {type: integer, min: 0, max: 3999999999}, g: {type: boolean}")
+	rows := rowsOf(dataset, "1,3900000001,true", "2,3900000002,true", "3,3900000004,false", "4,3000000000,false")
+	const byGroup = " FROM (SELECT g, SUM(a)::numeric s FROM t GROUP BY 1) u"
+	for sql, want := range map[string]float64{
+		"SELECT SUM(a)::numeric * SUM(a) - (SUM(a) - 1)::numeric * (SUM(a) + 1) FROM t":                 1,
+		"SELECT COUNT(*) FROM t HAVING SUM(a)::numeric * SUM(a) > (SUM(a) - 1)::numeric * (SUM(a) + 1)": 4,
+		"SELECT MAX(s * s % 10)" + byGroup:                                                      9,
+		"SELECT SUM(s * s) - SUM((s - 1) * (s + 1))" + byGroup:                                  2,
+		"SELECT MIN(s) FROM (SELECT MAX(s) s" + byGroup + ") v WHERE s * s > (s - 1) * (s + 1)": 7800000003,
+	} {
+		got := runExactly(must(Prepare(must(Parse(sql)), dataset, year2026, hugeRho)), dataset, rows)
+		if len(got.Rows) != 1 || got.Rows[0][0] != want {
+			t.Errorf("%s: got %v, want %v", sql, got.Rows, want)
+		}
+	}
+}
+
 func TestALongRangeFrameKeepsItsDistance(t *testing.T) {
 	dataset := eventsOf("copies: {type: integer, min: 0, max: 3999999999}")
 	rows := rowsOf(dataset, "1,100", "1,3900000000", "2,100", "2,2900000000")

@@ -150,16 +150,19 @@ func (w *cellWriter) appendTotal(rows, intervals []byte, group int) ([]byte, []b
 // anything else widenJointIntervals has made them hold together.
 func (r *result) appendDerived(rows, intervals []byte, c Column) ([]byte, []byte) {
 	n := c.Value
-	value := n.Eval(r.values)
+	value, isExact := r.exactly(n)
+	if !isExact {
+		value = n.Eval(r.values)
+	}
 	switch rows = r.appendValue(rows, value, n.Type); {
 	case !r.hasInterval(c):
 		return rows, append(intervals, "null"...)
 	case n.Op == expr.Variable:
 		return rows, r.appendInterval(intervals, r.ranges[n.Reads], n.Type)
+	case isExact:
+		return rows, r.appendInterval(intervals, expr.Only(value), n.Type)
 	}
-	for slot := r.KeySlot(0); slot < len(r.values); slot++ {
-		r.ranges[slot] = expr.Only(r.values[slot])
-	}
+	r.loadRangesOfKeys()
 	// A float end and an exact value can round to different sides of a tie.
 	return rows, r.appendInterval(intervals, n.Bound(r.ranges).Union(expr.Only(value)), n.Type)
 }

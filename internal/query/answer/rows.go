@@ -53,6 +53,28 @@ func (r *result) loadAggregates(group int) {
 	}
 }
 
+// exactly is expr.Node.Exactly for the group that is loaded.
+func (r *result) exactly(n *expr.Node) (expr.Value, bool) {
+	if n.Op == expr.Variable || !r.Rules.Has(expr.Sampler070) {
+		return expr.Null, false
+	}
+	r.loadRangesOfKeys()
+	return n.Exactly(r.ranges)
+}
+
+func (r *result) eval(n *expr.Node) expr.Value {
+	if value, isExact := r.exactly(n); isExact {
+		return value
+	}
+	return n.Eval(r.values)
+}
+
+func (r *result) loadRangesOfKeys() {
+	for slot := r.KeySlot(0); slot < len(r.values); slot++ {
+		r.ranges[slot] = expr.Only(r.values[slot])
+	}
+}
+
 func (r *result) loadKeys(group int) {
 	for i := len(r.Dimensions) - 1; i >= 0; i-- {
 		d := &r.Dimensions[i]
@@ -90,9 +112,9 @@ func (r *result) selectGroups() []int32 {
 		}
 		next := ranked{int32(group), int32(len(sortKeys))}
 		for _, o := range r.Order {
-			sortKeys = append(sortKeys, o.Value.Eval(r.values))
+			sortKeys = append(sortKeys, r.eval(o.Value))
 		}
-		if r.Having != nil && !r.Having.Eval(r.values).IsTrue() || firstCut.group >= 0 && order(next, firstCut) > 0 {
+		if r.Having != nil && !r.eval(r.Having).IsTrue() || firstCut.group >= 0 && order(next, firstCut) > 0 {
 			sortKeys = sortKeys[:next.firstKey]
 		} else if kept = append(kept, next); len(kept) > 2*wanted {
 			slices.SortFunc(kept, order)

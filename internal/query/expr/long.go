@@ -6,7 +6,7 @@ import (
 	"math/big"
 )
 
-// A long number is a float that has its every digit in its text. Only a Doubt makes one.
+// A long number is a float that has its every digit in its text. Only precise.go makes one.
 
 // mostBits bounds the terms of a long number. It fits the range of a float.
 const mostBits = 1100

@@ -12,7 +12,7 @@ import (
 
 // Eval goes on in floats where a fraction outgrows 64 bits, or there is none, as for a root. This file
 // bounds the same expression with every digit. Those bounds, its truth, only tell whether that rounding
-// can have changed a result. No answer is made from them.
+// can have changed a result. Only totals with no noise make an answer from them.
 
 // Doubt says what rounding has done to an evaluation.
 type Doubt struct {
@@ -25,6 +25,7 @@ type Doubt struct {
 	misread, roundsOnce bool
 	needsTwin           bool // see twin.go
 	stepped             bool // in one Recheck, the last digits of an argument decided a function such as FLOOR
+	ofTotals            bool // the variables have no known size, so any part may round
 }
 
 func (d Doubt) and(other Doubt) Doubt {
@@ -40,6 +41,33 @@ func (n *Node) Recheck(got Value, variables []Range) (truth Range, d Doubt) {
 	_, known := truth.Single()
 	d.Wrong = d.Wrong || !agrees(got, truth, n.Type) || d.stepped && !known
 	return truth, d
+}
+
+// Exactly returns n's value with every digit. It returns false for a bare variable, or if some variable that n reads has several values.
+// Noise is far above any rounding, so only totals that have none need it.
+func (n *Node) Exactly(variables []Range) (Value, bool) {
+	isUnknown := func(part *Node) bool {
+		if part.Op != Variable {
+			return false
+		}
+		_, isKnown := variables[part.Reads].Single()
+		return !isKnown
+	}
+	if n.Op == Variable || n.Find(isUnknown) != nil {
+		return Null, false
+	}
+	return n.bound(variables, &Doubt{ofTotals: true}).Single()
+}
+
+// AddExactly is Add that keeps every digit of two fractions or long numbers.
+func AddExactly(a, b Value) Value {
+	sum := Add(a, b)
+	if sum.denominator == formFloat {
+		if x, y := a.rat(), b.rat(); x != nil && y != nil {
+			return new(Doubt).settle(x.Add(x, y))
+		}
+	}
+	return sum
 }
 
 // Fixed returns a constant in place of n.

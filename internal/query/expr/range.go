@@ -92,7 +92,7 @@ func (n *Node) Bound(variables []Range) Range { return n.bound(variables, nil) }
 
 // bound keeps every digit if it has a Doubt to report to.
 func (n *Node) bound(variables []Range, d *Doubt) Range {
-	if !n.Rounds {
+	if d != nil && !n.Rounds && !d.ofTotals {
 		d = nil
 	}
 	switch n.Op {

@@ -106,6 +106,8 @@ type formula struct {
 	// checker, unless it is nil, is to check the values of some parts against what every digit would give.
 	checker *compiler
 	checked []*expr.Node
+	// keepsDigits says that totals with no noise are not to be rounded.
+	keepsDigits bool
 }
 
 func (cc *compiler) compile(l *layout, expressions ...*Expr) []formula {
@@ -134,7 +136,7 @@ func (cc *compiler) compile(l *layout, expressions ...*Expr) []formula {
 		} else if parts != nil {
 			cc.mayRound = true
 		}
-		if f.Op == expr.Variable {
+		if f.keepsDigits = cc.isOuter && !cc.rehearses && cc.rules.Has(expr.Sampler070); f.Op == expr.Variable {
 			f.noise = l.noises[f.Reads]
 		} else if f.Find(isNoisy) != nil {
 			if cc.isOuter && f.MovesDateBy(isNoisy) { // which can pass the year 9999
@@ -197,6 +199,21 @@ func (f formula) on(values []expr.Value) expr.Value {
 	return f.Eval(values)
 }
 
+// exactly is expr.Node.Exactly for a formula of totals.
+func (f formula) exactly(row Row) (expr.Value, bool) {
+	if !f.keepsDigits || f.noise == exact {
+		return expr.Null, false
+	}
+	return f.Exactly(row.Intervals())
+}
+
+func (f formula) passes(row Row) bool {
+	if value, isExact := f.exactly(row); isExact {
+		return value.IsTrue()
+	}
+	return f.on(row.Values).IsTrue()
+}
+
 // checkRounding refuses a query if going on in floats can have changed its result for a public row, or for a group's keys.
 func (cc *compiler) checkRounding(n *expr.Node, values []expr.Value) {
 	if cc.recheckSteps > maxOuterSteps {
@@ -220,7 +237,10 @@ func evaluate(formulas []formula, row Row) Row {
 		result.Values[i] = f.on(row.Values)
 	}
 	for i, f := range formulas {
-		if f.noise != exact {
+		if value, isExact := f.exactly(row); isExact {
+			result.Ranges = result.Intervals()
+			result.Values[i], result.Ranges[i] = value, expr.Only(value)
+		} else if f.noise != exact {
 			result.Ranges = result.Intervals()
 			result.Ranges[i] = f.Bound(row.Intervals()).Union(result.Ranges[i])
 		}

@@ -205,7 +205,7 @@ func (cc *stepCompiler) filterStep(r *Relation, s, input *step) {
 	s.work += s.rows * test.Size
 	s.run = func(results Results) (rows []Row) {
 		for _, row := range input.run(results) {
-			if test.on(row.Values).IsTrue() || cc.rehearses && isNoisy(test) {
+			if test.passes(row) || cc.rehearses && isNoisy(test) {
 				rows = append(rows, row)
 			}
 		}

@@ -81,6 +81,7 @@ type totals struct {
 	count            int64
 	sum, least, most expr.Value
 	all              []expr.Value // if the aggregator keepsValues
+	isNoisy          bool         // some value so far has an interval of some width
 }
 
 func (t *tally) add(row Row) {
@@ -89,6 +90,9 @@ func (t *tally) add(row Row) {
 		return
 	}
 	t.marks.Partial, t.marks.Occupied = t.marks.Partial || row.Partial, t.marks.Occupied || row.Occupied
+	if in.Ranges != nil && in.Ranges[0].Low != in.Ranges[0].High {
+		t.values.isNoisy, t.lows.isNoisy, t.highs.isNoisy = true, true, true
+	}
 	if t.include(&t.values, in.Values[0]); in.Ranges != nil && in.Ranges[0].HasValue {
 		ends := in.Ranges[0]
 		t.open = t.open || ends.HasNull || ends.Low.IsNull() || ends.High.IsNull()
@@ -114,6 +118,8 @@ func (a *aggregator) include(t *totals, v expr.Value) {
 	}
 	if t.count++; t.count == 1 {
 		t.sum, t.least, t.most = v, v, v
+	} else if a.inputs[0].keepsDigits && !t.isNoisy && a.inputs[0].Type.IsNumber() {
+		t.sum = expr.AddExactly(t.sum, v)
 	} else if a.inputs[0].Type.IsNumber() {
 		t.sum = expr.Add(t.sum, v)
 	}

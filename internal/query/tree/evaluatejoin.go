@@ -121,7 +121,7 @@ func (j *hashJoin) run(left, right []Row) (rows []Row) {
 		key, _ := j.hashKey(j.leftKeys, row)
 		found := false
 		for _, i := range candidates[key] {
-			if pair := row.beside(right[i]); j.test.on(pair.Values).IsTrue() {
+			if pair := row.beside(right[i]); j.test.passes(pair) {
 				if found, matched[i] = true, true; j.kind < Semi {
 					rows = append(rows, pair)
 				} else {

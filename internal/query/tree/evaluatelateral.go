@@ -49,7 +49,7 @@ func (cc *stepCompiler) lateralStep(r *Relation, rows func(*Aggregate) int) *ste
 		for _, row := range left.run(results) {
 			var passing []*keyedRow
 			for _, other := range others {
-				if both := row.beside(other); test.on(both.Values).IsTrue() {
+				if both := row.beside(other); test.passes(both) {
 					passing = append(passing, &keyedRow{Row: both})
 				}
 			}
