@@ -43,7 +43,7 @@ The list is defined by the schema's values and the conditions. Modelling the lim
 **A quotient keeps nine to twelve places in a total, a key or a sort, and a sum of them ties at 16 digits.** Noise is added to integers, so a total must have a last place. A sum of quotients has a
 denominator that grows with the rows, so no fixed circuit is exact for it, and PostgreSQL rounds there too.
 
-**An outer query's arithmetic on noisy values is not checked against every digit.** Its error is far below that of any noise. What it makes of keys [is now checked](bugs/outer-query-rounds-a-key.md).
+**An outer query's arithmetic on noisy values is not checked against every digit.** Its error is far below that of any noise. What it makes of keys [is checked](bugs/outer-query-rounds-a-key.md), and totals with no noise [keep every digit](bugs/totals-with-no-noise-lose-digits.md).
 
 **A computed threshold can tie with a function's result.** A sum that hides a long constant, such as `LN(2 + 1e-14)`, is now refused, as the constant itself is. `LN(2) * EXP(1e-14)` still ties with
 `SUM(LN(x))` of a single 2. Tables of 32 digits would end that for any float. They need a portable logarithm and power of that length, also for the binder's constants, and twice the limbs in each test, and were not built.

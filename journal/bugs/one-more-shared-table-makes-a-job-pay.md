@@ -12,10 +12,14 @@ They are then the best of all weights, among which is 0 for the new table. The b
 **Why it is private and right.** Weights and picks follow from the tables' shapes, the sizes of their noises and the request, and from no cell. Whatever the solver gives, one purchase takes the remainder, so that each component's weights add up to 1, and the count is unbiased.
 The variance is worked out from the weights that are used. A retry reads its stored answer, so no bytes change.
 
-**Still open.** At the bound, one table can crowd out two that did better together, since picking the best set is a knapsack problem. By reading, two older bounds can do the like: past 64 kinds of group a count only averages the tables that fit,
+**At the bound,** one table could still crowd out two that did better together, since picking the best set is a knapsack problem. Trying every set takes a blend for each, and days differ.
+But the job only needs to do as well as before. So a blend past the bound is also tried without the newest table, then without the next, until all the rest fit, and the best is taken.
+Those tries include all that were made before the table was bought. That costs two more blends for each table that is left out, only for a question of over four million cells.
+
+**Left.** That order goes by the question's last day, so a table that was bought only for earlier days is not covered. By reading, two older bounds can do the like: past 64 kinds of group a count only averages the tables that fit,
 and a purchase with under 4% of another's precision is left out, which loses something if over 25 go at once.
 
 **Cost.** Over 42 simulated days of seed 501, with [the changes to demand](demand-buys-what-makes-no-job-free.md), the yield of `reporting` went from 60.75% to 60.65%, and that of `shifting` stayed at 59.98%.
 With seeds 502 and 503, that of `reporting` was unchanged. The simulator took 30% to 40% more processor time in all four, on a busy machine. A job's time was not measured.
 
-**Tests.** `TestOneMorePurchaseNeverWidensABlend` and `TestABlendDoesWithoutPurchasesThatAreTooLargeToRead`. `TestKnownALargePurchaseCrowdsOutTwoThatDoBetterTogether` shows what is open.
+**Tests.** `TestOneMorePurchaseNeverWidensABlend` and `TestABlendDoesWithoutPurchasesThatAreTooLargeToRead`. Without the further tries, `TestOneMoreSharedTableNeverWidensABlendAtTheBound` saw a variance rise by two thirds.

@@ -51,7 +51,7 @@ type Blend struct {
 func (q *Question) Blend(held [][]Purchase) *Blend {
 	b := q.blendAll(held)
 	if b != nil && b.cellsOf(held) > MostBlendCells {
-		return q.blendFewer(held)
+		return q.blendWithinBound(held, b)
 	}
 	return b
 }

@@ -89,16 +89,30 @@ func TestSharedTablesThatDivideColumnsUnlikeGiveTheExactCountWithoutNoise(t *tes
 	}
 }
 
-func TestKnownALargePurchaseCrowdsOutTwoThatDoBetterTogether(t *testing.T) {
-	plan := (&querytest.Data{Table: clinic.Visits, Days: day.Range{Last: 1799}}).Plan(t, "SELECT COUNT(*) FROM visits WHERE sex = 'F'", querytest.HugeRho)
-	one := Purchase{Shared: must(ParseSharedTable("count by age, sex", onlyOf(plan.Table()))), Variance: 6}
-	large := Purchase{Shared: must(ParseSharedTable("count by age, sex, stay(1,2,3)", onlyOf(plan.Table()))), Variance: 1}
-	other := Purchase{Shared: must(ParseSharedTable("count by age, sex, stay(1)", onlyOf(plan.Table()))), Variance: 2}
-	variance := func(held ...Purchase) float64 {
-		return questionOf(plan).Blend(slices.Repeat([][]Purchase{held}, plan.Days.Len())).variances[0]
+func TestOneMoreSharedTableNeverWidensABlendAtTheBound(t *testing.T) {
+	data := &querytest.Data{Table: clinic.Visits, Days: day.Range{Last: 1799}}
+	random := rand.New(rand.NewPCG(7, 8))
+	for _, selected := range []string{"COUNT(*), COUNT(*) FILTER (WHERE sex = 'F') FROM visits", "COUNT(*) FROM visits WHERE sex = 'F'"} {
+		plan := data.Plan(t, "SELECT "+selected, querytest.HugeRho)
+		var purchases []Purchase
+		for i, axes := range []string{"age, sex", "age, sex, stay(1)", "age, sex, stay(1,2,3)", "age, sex, stay(1,2)", "age, sex, readmitted", "age, sex, stay(5)"} {
+			purchases = append(purchases, Purchase{Shared: must(ParseSharedTable("count by "+axes, onlyOf(plan.Table()))), Variance: []float64{6, 2, 1, 3, 2, 1}[i]})
+		}
+		for round := range 4 { // in the first, the third table has no room beside two that do better together
+			held, before := make([][]Purchase, plan.Days.Len()), math.Inf(1)
+			for i, added := range purchases {
+				for d := range held {
+					if i == 0 || d >= round%3*400 {
+						held[d] = append(held[d], added)
+					}
+				}
+				blend := questionOf(plan).Blend(held)
+				if after := blend.Shortfall(); after > before*(1+1e-9) || blend.cellsOf(held) > MostBlendCells {
+					t.Fatalf("%s: %s takes the variance from %v to %v, with %d cells", selected, added.Shared.Name, before, after, blend.cellsOf(held))
+				}
+				before = blend.Shortfall()
+			}
+			random.Shuffle(len(purchases), func(i, j int) { purchases[i], purchases[j] = purchases[j], purchases[i] })
+		}
 	}
-	if variance(one, other, large) <= variance(one, other) {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
-	}
-	t.Skip("KNOWN BUG: one more shared table widens this count's interval")
 }

@@ -16,15 +16,69 @@ func (b *Blend) cellsOf(held [][]Purchase) (cells int) {
 	return cells
 }
 
-// blendFewer is blendAll for purchases that have too many cells. It divides MostBlendCells evenly among the
+// blendWithinBound takes a blend of all purchases that has too many cells. Picking the best set is a knapsack problem, so a guess could do worse than
+// it did before the newest shared table was bought. So this leaves out one table after another, newest first, and returns the best of those blends.
+func (q *Question) blendWithinBound(held [][]Purchase, all *Blend) (best *Blend) {
+	picker := purchasePicker{q, map[*SharedTable]float64{}}
+	older := picker.useful(held)
+	for ; all != nil; all = q.blendSome(held, older) {
+		b, fits := all, all.cellsOf(held) <= MostBlendCells
+		if !fits {
+			b = picker.blendFewer(held, older)
+		}
+		if b != nil && (best == nil || b.Shortfall() < best.Shortfall()) {
+			best = b
+		}
+		if fits {
+			break
+		}
+		lastDay := all.Used[len(all.Used)-1].Day
+		newest := held[lastDay][slices.Max(older[lastDay])].Shared // a day's purchases are in the order in which they were bought
+		for d := range older {
+			older[d] = slices.DeleteFunc(older[d], func(index int) bool { return held[d][index].Shared == newest })
+		}
+	}
+	return best
+}
+
+// useful returns the indexes of each day's purchases that a blend might read.
+func (p purchasePicker) useful(held [][]Purchase) [][]int {
+	indexes := make([][]int, len(held))
+	for d := range held {
+		for index, purchase := range held[d] {
+			if p.precisionOf(purchase.Shared) > 0 || p.box != nil && purchase.Shared.schema == p.plan.table {
+				indexes[d] = append(indexes[d], index)
+			}
+		}
+	}
+	return indexes
+}
+
+// blendSome is blendAll for the purchases at some indexes of each day.
+func (q *Question) blendSome(held [][]Purchase, indexes [][]int) *Blend {
+	some := make([][]Purchase, len(held))
+	for d := range indexes {
+		for _, index := range indexes[d] {
+			some[d] = append(some[d], held[d][index])
+		}
+	}
+	b := q.blendAll(some)
+	if b != nil {
+		for i, used := range b.Used {
+			b.Used[i].Index = indexes[used.Day][used.Index]
+		}
+	}
+	return b
+}
+
+// blendFewer is blendSome for purchases that have too many cells. It divides MostBlendCells evenly among the
 // days, except that each has room for its smallest purchase that fits. It returns nil if even those are too many.
-func (q *Question) blendFewer(held [][]Purchase) *Blend {
-	p := purchasePicker{q, map[*SharedTable]float64{}}
+func (p purchasePicker) blendFewer(held [][]Purchase, among [][]int) *Blend {
 	smallest := map[int]int{} // by day, of those that are read
-	for d, offset := range q.offsets {
-		for _, purchase := range held[d] {
-			if cells := purchase.Shared.Cells; offset >= 0 && p.precisionOf(purchase.Shared) > 0 {
-				smallest[d] = min(cmp.Or(smallest[d], cells), cells)
+	for d, offset := range p.offsets {
+		for _, index := range among[d] {
+			if shared := held[d][index].Shared; offset >= 0 && p.precisionOf(shared) > 0 {
+				smallest[d] = min(cmp.Or(smallest[d], shared.Cells), shared.Cells)
 			}
 		}
 	}
@@ -38,20 +92,11 @@ func (q *Question) blendFewer(held [][]Purchase) *Blend {
 	if room < 0 {
 		return nil
 	}
-	fewer, indexes := make([][]Purchase, len(held)), make([][]int, len(held))
+	indexes := make([][]int, len(held))
 	for d, cells := range smallest {
-		indexes[d] = p.pick(held[d], max(cells, room))
-		for _, index := range indexes[d] {
-			fewer[d] = append(fewer[d], held[d][index])
-		}
+		indexes[d] = p.pick(held[d], among[d], max(cells, room))
 	}
-	b := q.blendAll(fewer)
-	if b != nil {
-		for i, used := range b.Used {
-			b.Used[i].Index = indexes[used.Day][used.Index]
-		}
-	}
-	return b
+	return p.blendSome(held, indexes)
 }
 
 type purchasePicker struct {
@@ -78,15 +123,10 @@ func (p purchasePicker) precisionOf(shared *SharedTable) float64 {
 	return precision
 }
 
-// pick returns the positions of those of a day's purchases that are to be read. The shared
+// pick returns the positions of those among some of a day's purchases that are to be read. The shared
 // table that does best alone in so many cells comes first, and then the smallest.
-func (p purchasePicker) pick(held []Purchase, room int) []int {
-	var useful []int
-	for index, purchase := range held {
-		if p.precisionOf(purchase.Shared) > 0 || p.box != nil && purchase.Shared.schema == p.plan.table {
-			useful = append(useful, index)
-		}
-	}
+func (p purchasePicker) pick(held []Purchase, among []int, room int) []int {
+	useful := slices.Clone(among)
 	slices.SortStableFunc(useful, func(a, b int) int {
 		return cmp.Or(held[a].Shared.Cells-held[b].Shared.Cells, cmp.Compare(held[a].Variance, held[b].Variance))
 	})
