@@ -38,7 +38,7 @@ func TestEmptyValuesOfAColumnThatIsNotNullableHaveTheirGroup(t *testing.T) {
 		if got := fmt.Sprint(runExactly(plan, dataset, rows).Rows); got != want || !plan.Mends(expr.Sampler060) {
 			t.Errorf("%s: got %s, want %s", sql, got, want)
 		}
-		if must(Prepare(must(Parse(sql)).Under(expr.Sampler060), dataset, year2026, hugeRho)).NeedsUpgrade() {
+		if must(Prepare(must(Parse(sql)).Under(expr.Sampler060), dataset, year2026, hugeRho)).IsOutdated() {
 			t.Errorf("%s would be refused in mid-upgrade", sql)
 		}
 	}

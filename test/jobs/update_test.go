@@ -72,27 +72,27 @@ func TestADatasetGrowsUnderOneBudget(t *testing.T) {
 	write("chronic.csv", "listed\nB\n")
 	cluster.Run("dataset", "create", write("health.yaml", growingSchema))
 	load("visits", "patient_id,day,code\n1,2026-03-01,B\n2,2026-03-01,D\n3,2026-03-01,D\n4,2026-03-01,\n")
-	before := want("by-code", byCode, `[["B",1],["D",2]]`, true)
+	before := want("by-code", byCode, `[["B",1],["D",2],[null,1]]`, true)
 	want("total", total, "[[4]]", true)
 	want("chronic", ofChronic, "[[1]]", true)
 
 	write("chronic.csv", "listed\nD\n")
 	cluster.Run("dataset", "update", filepath.Join(folder, "health.yaml"))
 	want("other-lookup", ofChronic, "[[2]]", true)
-	want("same-codes", byCode, `[["B",1],["D",2]]`, false)
+	want("same-codes", byCode, `[["B",1],["D",2],[null,1]]`, false)
 
 	grown := strings.Replace(growingSchema, "[B, D]}", "[A, B, C, D]}, urgent: {type: boolean, nullable: true}", 1) + "  labs: {day: {column: day}, rows_per_day: 2}\n"
 	if said := cluster.Run("dataset", "update", write("health.yaml", grown)); !strings.Contains(said, "Added the table labs") {
 		t.Error(said)
 	}
-	want("new-codes", byCode, `[["A",0],["B",1],["C",0],["D",2]]`, true)
+	want("new-codes", byCode, `[["A",0],["B",1],["C",0],["D",2],[null,1]]`, true)
 	want("same-total", total, "[[4]]", false)
 	submit(t, cluster.Admin, "no-labs", client.JobRequest{SQL: "SELECT COUNT(*) FROM labs", From: first, To: first, Rho: "1000"}, http.StatusUnprocessableEntity)
 
 	load("visits", "patient_id,day,code,urgent\n5,2026-03-01,A,true\n", "--append")
 	load("visits", "patient_id,day,code\n6,2026-03-01,C\n", "--append")
 	load("labs", "patient_id,day\n1,2026-03-01\n7,2026-03-01\n")
-	want("new-rows", byCode, `[["A",1],["B",1],["C",1],["D",2]]`, true)
+	want("new-rows", byCode, `[["A",1],["B",1],["C",1],["D",2],[null,1]]`, true)
 	want("not-b", notB, "[[4]]", true)
 	want("new-column", "SELECT urgent, COUNT(*) FROM visits GROUP BY 1", `[[false,0],[true,1],[null,5]]`, true)
 	want("new-table", "SELECT COUNT(*) FROM health.labs", "[[2]]", true)

@@ -32,7 +32,7 @@ func countPatients(days day.Range, rho json.Number) client.JobRequest {
 func TestAWideJobIsQuotedChargedAndReusedLikeItsDailyTwin(t *testing.T) {
 	cluster, days := startWithShare(t)
 	wide := countPatients(days, "0.004")
-	wide.SQL = "SELECT sex, COUNT(DISTINCT patient_id) FROM visits GROUP BY sex"
+	wide.SQL = "SELECT sex, COUNT(DISTINCT patient_id) FROM visits WHERE sex IS NOT NULL GROUP BY sex"
 	daily := wide
 	daily.Daily = true
 	quote, dailyQuote := quoteOf(t, cluster.Admin, wide), quoteOf(t, cluster.Admin, daily)
