@@ -25,11 +25,20 @@ None of these was built, so there are no numbers.
 
 | Option | Why not |
 |---|---|
-| Put the zone in the stored request, and apply it in the binder | It is the cleaner design, and would end the rewriting of tokens. But the binder has no timestamp types, the stored request and receipts would change format, and JDBC's zone would part equal questions. It remains to be done. |
+| Put the zone in the stored request, and apply it in the binder | It is the cleaner design, and would end the rewriting of tokens. But the binder has no timestamp types, the stored request and receipts would change format, and JDBC's zone would part equal questions. See also [below](#why-the-respelling-cant-go-in-070). |
 | Write views out in the query's text | Views may have three times a statement's bytes, and a receipt would lose their names. |
 | Always write a view's dataset | The same query would be another job under another path. |
 | Mark a project's views in a job's list, so that one name can be both a table and a view | It changes the receipt's format for a case that renaming one view solves. |
 | Let one text have several statements | It was written first, and changed what an existing refusal meant. The field `then` is refused by 0.6.0, which therefore never saves half. |
+
+## Why the respelling can't go in 0.7.0
+
+This follows from reading, and nothing was built.
+
+- A node of 0.6.0 must be able to finish any job that is taken beside it, and it knows no zone. JDBC sets one on every connection. So in mid-upgrade the door must respell, or refuse every query with a time.
+- A query with no ID is found again by its respelled text. A request with a zone is another text, so where reuse is off it would pay again for what 0.6.0 answered, unless the old spelling is still made.
+
+So the binder's version would stand beside the respelling for this release, and would mend no known answer. It fits a release that can first teach every node the zone, and a later one that drops the old spelling.
 
 ## What stays
 

@@ -38,6 +38,7 @@ And it showed a mean's group at the 95% margin, which noise alone passes once in
 
 - A patient can be in one more group of each such key. So a wide count of patients by three sexes costs a third more, as it does under `nullable: true`. One that barely gained enough from a wide charge then pays the daily price, which is four times as much in all. Counts of rows and sums cost the same.
 - A count by sex and type of visit has 28 cells for 18. Each such Boolean key takes three groups for two. The limit of 250,000 groups leaves the stray ones out, and that of a scan's cells does not.
+- By the planner's estimates for about 200 jobs each, the standard mix scans 0.2% longer, the health mix 2%, and the cohort mix has 1.8% more gates. No cluster was timed.
 - No answer of 0.6.0 with such a key is reused, nor is an excerpt taken from it. In mid-upgrade the query still runs under sampler 5, since refusing it would stop most dashboards.
 - A `LIMIT` that equals the number of declared groups now picks rows, and so widens the intervals.
 

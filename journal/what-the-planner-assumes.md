@@ -46,6 +46,21 @@ denominator that grows with the rows, so no fixed circuit is exact for it, and P
 **An outer query's arithmetic on noisy values is not checked against every digit.** Its error is far below that of any noise. What it makes of keys [is checked](bugs/outer-query-rounds-a-key.md), and totals with no noise [keep every digit](bugs/totals-with-no-noise-lose-digits.md).
 
 **A computed threshold can tie with a function's result.** A sum that hides a long constant, such as `LN(2 + 1e-14)`, is now refused, as the constant itself is. `LN(2) * EXP(1e-14)` still ties with
-`SUM(LN(x))` of a single 2. Tables of 32 digits would end that for any float. They need a portable logarithm and power of that length, also for the binder's constants, and twice the limbs in each test, and were not built.
+`SUM(LN(x))` of a single 2. Tables of 32 digits would end that for any float. They need a portable logarithm and power of that length, also for the binder's constants, and more limbs in each test.
+[A trial](trials/function-tables-of-24-places.patch) measured those limbs, with a margin of 10⁻²⁰ and the floats' own further digits in the tables. It gives no right answers, only their cost:
+
+| Test, in the tests' ward | Gates now | With longer tables |
+|---|---|---|
+| `SUM(LN(x))` | 12,546 | 17,498 |
+| CKD-EPI of a row | 664,075 | 1,135,261 |
+| Its `AVG` | 675,029 | 1,152,322 |
+| Its `MIN` | 729,995 | 736,475, since `MIN` takes one integer and so keeps its margin |
+
+Every such query would run, and wait, up to 1.7 times as long. PostgreSQL's own floats end at 16 digits, so that buys two digits, and none under `MIN` or `MAX`. The longer functions were therefore not written.
 A narrower margin was tried instead. At 10⁻¹⁵ that case is right, and so are 898 random close thresholds. At 3 × 10⁻¹⁶ one of 901 disagrees with PostgreSQL. So floats allow one more digit at most, and the bug would only move there.
 The margin stays, since true ties are common in data, and near ones are not.
+
+## A contradiction that pays
+
+A query that no row can pass is refused free, if a search of 37,500 steps shows that. No planner can show it for all: conditions on Boolean columns are any formula, so that would decide satisfiability.
+Refusing whatever the search can't settle would refuse long conditions that rows do pass. The answer is right, and `TestKnownALongContradictionPays` shows the charge.

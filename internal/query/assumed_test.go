@@ -361,6 +361,24 @@ func TestAFollowUpTimeFromASpansEndCanBeTested(t *testing.T) {
 			t.Errorf("%s: got %s, want %s", tail, got, want)
 		}
 	}
+	if _, err := Prepare(must(Parse(users+" WHERE days >= 30")).Under(expr.Sampler060), dataset, year2026, hugeRho); err == nil {
+		t.Error("it is taken beside release 0.6.0, which can't plan it")
+	}
+}
+
+func TestKnownALongContradictionPays(t *testing.T) {
+	const pigeons = 6
+	var columns, tests []string
+	for i := range pigeons {
+		columns = append(columns, fmt.Sprintf("c%d: {type: integer, min: 1, max: %d}", i, pigeons-1))
+		for j := range i {
+			tests = append(tests, fmt.Sprintf("c%d <> c%d", i, j))
+		}
+	}
+	if _, err := Prepare(must(Parse("SELECT COUNT(*) FROM t WHERE "+strings.Join(tests, " AND "))), eventsOf(strings.Join(columns, ", ")), year2026, hugeRho); err != nil {
+		t.Fatal("the bug has gone, so take it out of the README's known issues:", err)
+	}
+	t.Skip("KNOWN BUG: six different values among five are priced")
 }
 
 // Each of these needs a fact that is not stored, or that is private. See journal/what-the-planner-assumes.md.
