@@ -1,5 +1,6 @@
 """Two hospitals each number their visits from 1, which a key allows, since it holds only within a source.
-COUNT(DISTINCT visit_id) was 400, where PostgreSQL says 200. It must be right or refused, and the refusal's advice must work.
+COUNT(DISTINCT visit_id) was 400, where PostgreSQL says 200.
+It must be right or refused, and the refusal's advice must work.
 
 The control gives each hospital its own numbers, and the schema says so.
 """
