@@ -68,6 +68,8 @@ At first the key was itself the rank. [No fixed ranks can be right](bugs/chain-o
 | `--append` | Repeats | Replaces | Is left out |
 | `--delete` | Removes | Removes, if it is the kept ID | Removes nothing |
 
+Ranks decide only within a source. Among sources, [the one that was shown stays shown](bugs/merge-shows-another-sources-row.md).
+
 No price depends on which row is shown, and each decision uses only that person's rows.
 
 I first meant to keep a row for each ID, with the losers in reserve. A sender that moves to the kept ID and later deletes it would then bring the stale row back.

@@ -107,7 +107,8 @@ func (a *applier) eachRunOfArrivals(visit func(run day.Run, days day.Range, sent
 }
 
 // takeInPatients is storePatients for a merge. A source has one row of a patient, and the kept ID's stays.
-// Among several arriving rows from one source, the first wins: see SortByRank. Release 0.6.0 took the lowest key, and then stored the kept ID as its key.
+// Among several arriving rows from one source the first wins, and an ID that had no row shows its first: see SortByRank.
+// Release 0.6.0 took the lowest key, stored the kept ID as its key, and showed the lowest source.
 func (a *applier) takeInPatients(e *editor, before, reserved openDay, sent DayRows, numbers []uint32) (taken int64) {
 	type place struct{ number, source uint32 }
 	var receives RowSet
@@ -134,7 +135,12 @@ func (a *applier) takeInPatients(e *editor, before, reserved openDay, sent DayRo
 		return wasTaken
 	})
 	arriving := appendRows(segment.Rows{}, &segment.Rows{Patients: numbers, Sources: sent.sources, Keys: keys, Values: sent.Codes}, positions)
-	shown, waiting := promote(before, reserved.with(arriving).joined())
+	var shown, waiting openDay
+	if all := reserved.with(arriving).joined(); a.load.follows(CarriesHistory) {
+		shown, waiting = promoteBy(before, all, cmp.Compare)
+	} else {
+		shown, waiting = promote(before, all)
+	}
 	e.set(Undated, before, shown)
 	e.set(reserveDay, reserved, waiting)
 	return int64(len(positions))

@@ -38,18 +38,54 @@ func (t Transfer) NumberOldIDs(keyOf func(patient uint64) uint64) {
 	}
 }
 
-// SortByRank puts the highest ranks first in each table of patients. A merge is tried before the catalog has its pairs, so the buckets go by this order.
-func (t Transfer) SortByRank(ranks OldIDRanks) {
+// ShownSources says, for each table of patients and each kept ID, whose row is shown if that ID has none of its own.
+type ShownSources map[tablePatient]shownSource
+
+type tablePatient struct {
+	table   int
+	patient uint64
+}
+
+type shownSource struct {
+	source uint32
+	key    uint64 // of the leaving ID that showed it
+}
+
+// Note takes what a Lookup has found. The source stays the one that the leaving ID with the highest rank has shown.
+func (s ShownSources) Note(found Transfer, ranks OldIDRanks, keyOf, kept func(patient uint64) uint64) {
+	for place, rows := range found {
+		isSeen := map[uint64]bool{} // a patient's shown row comes before the reserves
+		for i := 0; i < len(rows.Patients) && place.day == Undated; i++ {
+			from := rows.Patients[i]
+			into, own := tablePatient{place.table, kept(from)}, shownSource{at(rows.sources, i), keyOf(from)}
+			if other, isFound := s[into]; !isSeen[from] && (!isFound || ranks.Compare(own.key, other.key) > 0) {
+				s[into] = own
+			}
+			isSeen[from] = true
+		}
+	}
+}
+
+// SortByRank puts first, in each table of patients, the rows of the shown sources, and then the highest ranks.
+// A merge is tried before the catalog has its pairs, so the buckets go by this order.
+func (t Transfer) SortByRank(ranks OldIDRanks, shown ShownSources) {
 	for place, rows := range t {
-		if place.day != Undated || len(rows.Keys) == 0 {
+		if place.day != Undated {
 			continue
 		}
-		order, sorted := make([]int32, len(rows.Keys)), DayRows{Day: Undated}
-		for i := range order {
-			order[i] = int32(i)
+		var first, rest []int32
+		for i, patient := range rows.Patients {
+			if shown[tablePatient{place.table, patient}].source == at(rows.sources, i) {
+				first = append(first, int32(i))
+			} else {
+				rest = append(rest, int32(i))
+			}
 		}
-		slices.SortStableFunc(order, func(a, b int32) int { return ranks.Compare(rows.Keys[b], rows.Keys[a]) })
-		sorted.addAt(rows, order)
+		sorted := DayRows{Day: Undated}
+		for _, order := range [][]int32{first, rest} {
+			slices.SortStableFunc(order, func(a, b int32) int { return ranks.Compare(at(rows.Keys, int(b)), at(rows.Keys, int(a))) })
+		}
+		sorted.addAt(rows, append(first, rest...))
 		t[place] = sorted
 	}
 }

@@ -90,6 +90,11 @@ func (a *applier) chooseReserves(before openDay, sent DayRows, numbers []uint32,
 
 // promote shows, for each patient who has only reserves, the one whose source was named first.
 func promote(shown openDay, reserves segment.Rows) (_, waiting openDay) {
+	return promoteBy(shown, reserves, func(a, b int32) int { return cmp.Compare(at(reserves.Sources, int(a)), at(reserves.Sources, int(b))) })
+}
+
+// promoteBy shows the first of them in some order of their positions.
+func promoteBy(shown openDay, reserves segment.Rows, order func(a, b int32) int) (_, waiting openDay) {
 	var isShown RowSet
 	for _, number := range shown.joined().Patients {
 		isShown.Add(int(number))
@@ -98,7 +103,7 @@ func promote(shown openDay, reserves segment.Rows) (_, waiting openDay) {
 	for i := range positions {
 		positions[i] = int32(i)
 	}
-	slices.SortFunc(positions, func(a, b int32) int { return cmp.Compare(at(reserves.Sources, int(a)), at(reserves.Sources, int(b))) })
+	slices.SortFunc(positions, order)
 	var promoted, others []int32
 	for _, position := range positions {
 		if number := int(reserves.Patients[position]); isShown.Has(number) {

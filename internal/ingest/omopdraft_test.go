@@ -211,3 +211,26 @@ func TestAnOMOPDraftBoundsWhatItsLimitsDropTogether(t *testing.T) {
 		t.Errorf("%v and %v drop %d of %d rows", unit, s.limits, dropped, len(s.sampled))
 	}
 }
+
+func TestAnOMOPDraftLoadsItsOwnVisitIDs(t *testing.T) {
+	for want, visitOf := range map[string]func(patient, row int) string{
+		"{type: id, nullable":                      func(patient, row int) string { return fmt.Sprint(3*(patient-1) + row) },
+		`{type: id, missing: ["0"], nullable`:      func(patient, row int) string { return fmt.Sprint(min(1, row) * (3*patient + row)) },
+		`{type: id, missing: ["-1.0"], nullable`:   func(patient, row int) string { return fmt.Sprintf("%d.0", min(1, row)*(3*patient+row)-1) },
+		"{type: id, shared: true, nullable":        func(_, row int) string { return fmt.Sprint(row + 1) },
+		`{type: id, missing: ["0"], shared: true,`: func(_, row int) string { return fmt.Sprint(row) },
+	} {
+		conditions := "condition_occurrence_id,person_id,condition_start_date,visit_occurrence_id\n"
+		for row := range 150 {
+			conditions += fmt.Sprintf("%d,%d,2026-12-0%d,%s\n", row+1, 1+row/3, 1+row%3, visitOf(1+row/3, row%3))
+		}
+		text, _, err := draftOMOP(t, map[string]string{"person.csv": "person_id,year_of_birth\n1,1970\n", "condition_occurrence.csv": conditions})
+		if err != nil || !strings.Contains(text, "visit_occurrence_id: "+want) {
+			t.Fatalf("got %v, and no %s in\n%s", err, want, text)
+		}
+		drafted, _ := schema.ParseDataset([]byte(text))
+		if _, _, err := readDays(drafted.Table("condition_occurrence"), write(t, conditions), Options{Days: december}); err != nil {
+			t.Errorf("%s: %v", want, err)
+		}
+	}
+}

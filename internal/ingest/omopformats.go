@@ -75,6 +75,7 @@ type surveyedColumn struct {
 	isEnd   bool      // of a span, which is open beyond its max
 	domain  string    // of a concept, if the model gives it a small one and the rows bear that out
 	held    heldConcepts
+	ids     surveyedIDs
 }
 
 func newSurveyedColumn(model omop.Column, heading string, isEnd bool) *surveyedColumn {

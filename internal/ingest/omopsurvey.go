@@ -89,13 +89,14 @@ func (s *survey) read(ctx context.Context, path string, options DraftOptions) er
 	var workers []*surveyor
 	s.highestHash.Store(math.MaxUint64)
 	err = file.Scan(ctx, func() func(*table.Batch) error {
-		workers = append(workers, &surveyor{survey: s, file: file, dates: parser, keys: keys.newWriter(), misfits: make([][]misfits, len(s.scanned))})
+		workers = append(workers, &surveyor{survey: s, file: file, dates: parser, keys: keys.newWriter(), misfits: make([][]misfits, len(s.scanned)), ids: make([]surveyedIDs, len(s.scanned))})
 		return workers[len(workers)-1].add
 	})
 	for _, worker := range workers {
 		err = cmp.Or(err, worker.keys.flush())
 		for c, found := range worker.misfits {
 			s.scanned[c].merge(found)
+			s.scanned[c].ids.merge(&worker.ids[c])
 		}
 	}
 	if err != nil {
@@ -139,7 +140,7 @@ func (s *survey) findColumns(path string, reading table.Options, note func(strin
 		}
 	}
 	for _, c := range s.columns {
-		if len(c.formats) > 0 || c.Name == s.Key || c.domain != "" {
+		if len(c.formats) > 0 || c.Name == s.Key || c.Kind == omop.ID || c.domain != "" {
 			s.scanned, wanted = append(s.scanned, c), append(wanted, c.heading)
 		}
 	}
@@ -159,8 +160,9 @@ type surveyor struct {
 	*survey
 	file    *table.File
 	dates   *dates.Parser
-	keys    *spillWriter // a "day" is a part of the keys' hashes, and a "line" has some bits of the patient's
-	misfits [][]misfits  // for each column and each of its formats
+	keys    *spillWriter  // a "day" is a part of the keys' hashes, and a "line" has some bits of the patient's
+	misfits [][]misfits   // for each column and each of its formats
+	ids     []surveyedIDs // for each column
 
 	patients []uint64 // of the batch's rows
 }
@@ -172,6 +174,9 @@ func (w *surveyor) add(batch *table.Batch) error {
 	}
 	for c, column := range w.scanned {
 		w.misfits[c] = column.measure(w.misfits[c], batch.Columns[1+c], w.patients, w.dates)
+		if column.Kind == omop.ID {
+			w.ids[c].add(batch.Columns[1+c], w.patients, batch.Lines)
+		}
 		if column.domain != "" {
 			found := conceptsIn(batch.Columns[1+c], w.patients)
 			w.mutex.Lock()

@@ -114,3 +114,32 @@ func TestPatientsAreErasedThoughTheirNightsPairsAreRefused(t *testing.T) {
 	}
 	c.expect("[[3]]")
 }
+
+func TestAMergeKeepsShowingTheSameSourcesRowOfAPatient(t *testing.T) {
+	t.Parallel()
+	// Each step is a source with its rows, or a merge, and the value that the table then shows. North is named first.
+	for _, steps := range [][]string{
+		{"south 1,1 = 1", "north 1,2 = 1", "merge 1,2 = 1", "merge 2,3 = 1", "north 3,4 = 1", "south 3,5 = 5"},
+		{"north 1,1 = 1", "south 2,2 = 1 2", "merge 1,2 = 2", "merge 2,3 = 2"},
+		{"north 1,1 = 1", "south 2,2 = 1 2", "merge 1,2 2,3 = 2"},
+		{"south 1,1 = 1", "merge 1,2 = 1", "north 2,2 = 1", "merge 2,3 = 1"},
+		{"south 1,1 2,2 = 1 2", "north 1,3 2,4 = 1 2", "merge 1,2 2,3 = 2"},
+	} {
+		c, store := newMemoryCluster(t, membersWith(`{one_row_per: patient, columns: {n: {type: integer, min: 1, max: 9}}}, others: {day: {column: date}, rows_per_day: 1}`))
+		c.header = "id,n"
+		for _, step := range append([]string{"north ="}, steps...) {
+			action, want, _ := strings.Cut(step, " =")
+			if source, rows := strings.Fields(action)[0], strings.Fields(action)[1:]; source == "merge" {
+				c.mergeMembers(rows...)
+			} else {
+				c.loaded(load.File(t.Context(), c.client, "members", c.write(append(rows, "")), load.Options{Table: "members", Undated: true, Source: source}))
+			}
+			c.check(store.catchUp(c.members(), true))
+			shown := slices.Sorted(slices.Values(slices.Concat(store.rows(c, day.Undated).Values...)))
+			if got := fmt.Sprint(shown); got != "["+strings.TrimSpace(want)+"]" {
+				t.Errorf("%q of %q leaves %s", step, steps, got)
+				break
+			}
+		}
+	}
+}

@@ -165,11 +165,13 @@ func (e *erasure) planMerges(pairs *pairing, found []bucket.Findings, isErased f
 	}
 	e.patients, e.outcome.MergedAndErased, e.rows = slices.AppendSeq(e.patients, maps.Keys(gone)), len(gone), bucket.Transfer{}
 	after := pairs.earlier.With(pairs.stated, 0, true)
+	keyOf, shown := func(from uint64) uint64 { return after.OriginOf(from).Key }, bucket.ShownSources{}
 	for _, own := range found {
-		own.Rows.NumberOldIDs(func(from uint64) uint64 { return after.OriginOf(from).Key })
+		shown.Note(own.Rows, after.Ranks(), keyOf, pairs.kept)
+		own.Rows.NumberOldIDs(keyOf)
 		e.rows.Take(own.Rows, func(from uint64) (uint64, bool) { return pairs.kept(from), !gone[pairs.kept(from)] })
 	}
-	e.rows.SortByRank(after.Ranks())
+	e.rows.SortByRank(after.Ranks(), shown)
 }
 
 // planTotals works out what becomes of the dataset's shared tables and reusable answers.
