@@ -63,9 +63,7 @@ func (c *Counters) LargestIn(slice Slice, days day.Range) Profile {
 // Slack returns how much could be added to a slice on each of some days before that raised the
 // day's largest counter, or most if that is less.
 func (c *Counters) Slack(slice Slice, days day.Range, most privacy.Rho) Profile {
-	return combine(c.Largest(), c.LargestIn(slice, days), days, func(ofAll, ofSlice privacy.Rho) privacy.Rho {
-		return min(most, ofAll-ofSlice)
-	})
+	return combine(c.Largest(), c.LargestIn(slice, days), days, differenceUpTo(most))
 }
 
 // Clear sets every counter of some days to 0.
@@ -190,7 +188,7 @@ func (n *node) largestAmong(ranges []Range, days day.Range) Profile {
 	case ranges[0].covers(n.span):
 		return n.largest
 	}
-	join := func(a, b Profile, join func(a, b privacy.Rho) privacy.Rho) Profile {
+	both := func(a, b Profile, join join) Profile {
 		switch {
 		case len(a) == 0:
 			return b
@@ -199,7 +197,7 @@ func (n *node) largestAmong(ranges []Range, days day.Range) Profile {
 		}
 		return combine(a, b, days, join)
 	}
-	return join(n.own, join(n.halves[0].largestAmong(ranges, days), n.halves[1].largestAmong(ranges, days), larger), sum)
+	return both(n.own, both(n.halves[0].largestAmong(ranges, days), n.halves[1].largestAmong(ranges, days), larger), sum)
 }
 
 // walk yields a subtree's parts. One that it may not enter is a single part, with its largest counter.

@@ -36,7 +36,15 @@ func (p Profile) lookUp(d day.Day) privacy.Rho { return p.before(p.stepAfter(d))
 
 // stepAfter returns the index of the first step that is later than a day.
 func (p Profile) stepAfter(d day.Day) int {
-	return sort.Search(len(p), func(i int) bool { return p[i].Day > d })
+	low := 0
+	for high := len(p); low < high; { // sort.Search makes a call for each comparison
+		if middle := (low + high) / 2; p[middle].Day > d {
+			high = middle
+		} else {
+			low = middle + 1
+		}
+	}
+	return low
 }
 
 // before returns the amount that holds until the step at an index.
@@ -66,32 +74,61 @@ func (p Profile) then(d day.Day, amount privacy.Rho) Profile {
 	return append(p, Step{d, amount})
 }
 
-func sum(a, b privacy.Rho) privacy.Rho        { return a + b }
-func difference(a, b privacy.Rho) privacy.Rho { return a - b }
-func larger(a, b privacy.Rho) privacy.Rho     { return max(a, b) }
+
+// A join makes one amount of two. It is not a func, since a call for each step would take most of a charge's time.
+type join struct {
+	isLarger bool
+	// Otherwise it is the first plus sign times the second, but at most limit.
+	sign, limit privacy.Rho
+}
+
+var (
+	sum        = join{sign: 1, limit: math.MaxInt64}
+	difference = differenceUpTo(math.MaxInt64)
+	larger     = join{isLarger: true}
+)
+
+func differenceUpTo(limit privacy.Rho) join { return join{sign: -1, limit: limit} }
+
+func (j join) of(a, b privacy.Rho) privacy.Rho {
+	if j.isLarger {
+		return max(a, b)
+	}
+	return min(a+j.sign*b, j.limit)
+}
 
 // combine returns a new Profile that has join of two amounts on each of some days, and 0 on the others.
-func combine(a, b Profile, days day.Range, join func(a, b privacy.Rho) privacy.Rho) Profile {
+func combine(a, b Profile, days day.Range, join join) Profile {
 	return appendJoined(nil, a, b, days, join).then(days.Last+1, 0)
 }
 
-// appendJoined appends the steps that combine has on those days.
-func appendJoined(joined, a, b Profile, days day.Range, join func(a, b privacy.Rho) privacy.Rho) Profile {
+
+// appendJoined appends the steps that combine has on those days, and leaves room for one more.
+func appendJoined(joined, a, b Profile, days day.Range, join join) Profile {
+	if days.First > days.Last {
+		return joined
+	}
 	i, j := a.stepAfter(days.First), b.stepAfter(days.First)
+	ofA, ofB, last, length := a.before(i), b.before(j), joined.before(len(joined)), len(joined)
+	a, b = a[i:a.stepAfter(days.Last)], b[j:b.stepAfter(days.Last)]
+	joined = slices.Grow(joined, len(a)+len(b)+2)
+	joined = joined[:cap(joined)]
 	for d := days.First; d <= days.Last; {
-		joined, d = joined.then(d, join(a.before(i), b.before(j))), days.Last+1
-		if i < len(a) {
-			d = min(d, a[i].Day)
+		amount := join.of(ofA, ofB)
+		if joined[length] = (Step{d, amount}); amount != last {
+			length++
 		}
-		if j < len(b) && b[j].Day <= d {
-			d = b[j].Day
-			j++
+		if last, d = amount, days.Last+1; len(a) > 0 {
+			d = a[0].Day
 		}
-		if i < len(a) && a[i].Day == d {
-			i++
+		if len(b) > 0 && b[0].Day <= d {
+			d, ofB, b = b[0].Day, b[0].Amount, b[1:]
+		}
+		if len(a) > 0 && a[0].Day == d {
+			ofA, a = a[0].Amount, a[1:]
 		}
 	}
-	return joined
+	return joined[:length]
 }
 
 // within returns a copy that is 0 outside some days.
@@ -100,7 +137,7 @@ func (p Profile) within(days day.Range) Profile { return combine(p, nil, days, s
 var scratchProfiles = sync.Pool{New: func() any { return new(Profile) }}
 
 // update is combine, except that the other days keep p's amounts. It reuses p's memory, and a or b may be p.
-func (p Profile) update(a, b Profile, days day.Range, join func(a, b privacy.Rho) privacy.Rho) Profile {
+func (p Profile) update(a, b Profile, days day.Range, join join) Profile {
 	from := sort.Search(len(p), func(i int) bool { return p[i].Day >= days.First })
 	to := p.stepAfter(days.Last + 1)
 	steps := scratchProfiles.Get().(*Profile)
