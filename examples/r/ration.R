@@ -36,6 +36,7 @@ ration_query <- function(sql, ..., id = NULL, urls = Sys.getenv("RATION_URL"),
   named <- !is.null(id)
   if (!named) id <- ration_bound_id(body)
   job <- list2env(list(named = named, id = id, body = body, token = token, ca_file = ca_file, sent = 0))
+  job$may_change_views <- grepl("\\b(create|drop)\\b", sql, ignore.case = TRUE, useBytes = TRUE)
   told <- FALSE
   repeat {
     reply <- withCallingHandlers(ration_submit(urls, job, if (told) 10 else 0, retry_seconds),
@@ -126,21 +127,30 @@ ration_attempt <- function(url, job, wait_seconds, start_seconds, method = "PUT"
   header_out <- 2
   note_sent <- function(type, data) if (type == header_out && startsWith(rawToChar(data), "PUT ")) job$sent <- job$sent + 1
   request <- httr2::request(url) |>
-    httr2::req_url_path_append("v1", "jobs", utils::URLencode(job$id, reserved = TRUE)) |>
-    httr2::req_url_query(wait = wait_seconds) |>
     httr2::req_auth_bearer_token(job$token) |>
-    httr2::req_method(method) |>
     # A reply may take any time, as long as it keeps coming.
     httr2::req_options(low_speed_limit = 1, low_speed_time = wait_seconds + 10, noprogress = FALSE, xferinfofunction = keep_waiting) |>
     httr2::req_options(connecttimeout = 3, followlocation = FALSE, verbose = TRUE, debugfunction = note_sent) |>
     httr2::req_error(is_error = function(response) FALSE)
-  if (method == "PUT") request <- httr2::req_body_raw(request, as.character(job$body), "application/json")
   if (grepl("^https?://(localhost|127\\.[0-9.]+|\\[::1\\])([:/]|$)", url)) {
     request <- httr2::req_options(request, noproxy = "*")
   }
   if (nzchar(job$ca_file)) request <- httr2::req_options(request, cainfo = path.expand(job$ca_file))
   # With any verbosity, httr2 would replace note_sent.
-  perform <- function() withCallingHandlers(httr2::req_perform(request, verbosity = 0), interrupt = fail_if_late)
+  send <- function(request) withCallingHandlers(httr2::req_perform(request, verbosity = 0), interrupt = fail_if_late)
+  perform <- function() {
+    # Every copy of a change names the catalog's version from before the first, so a late one undoes no later change.
+    if (method == "PUT" && isTRUE(job$may_change_views) && is.null(job$seen)) {
+      response <- send(httr2::req_url_path_append(request, "v1", "catalog"))
+      if (httr2::resp_status(response) != 200) return(response)
+      job$seen <- sprintf("%.0f", httr2::resp_body_json(response)[["version"]][[1]])
+    }
+    request <- request |>
+      httr2::req_url_path_append("v1", "jobs", utils::URLencode(job$id, reserved = TRUE)) |>
+      httr2::req_url_query(wait = wait_seconds, seen = if (method == "PUT") job$seen) |>
+      httr2::req_method(method)
+    send(if (method == "PUT") httr2::req_body_raw(request, as.character(job$body), "application/json") else request)
+  }
   tryCatch(ration_read(perform(), job$id), error = function(failure) {
     # Only the message is the same in every version of httr2 and curl.
     problem <- paste0(url, ": ", conditionMessage(failure))
