@@ -102,3 +102,17 @@ func TestASessionsProjectPaysAndLendsItsViews(t *testing.T) {
 	f.number(c, "SELECT COUNT(*) FROM own")
 	f.expectSpent("200")
 }
+
+func TestATransactionSavesNoViewAfterAnError(t *testing.T) {
+	t.Parallel()
+	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
+	c := f.connect(1, "")
+	const wrong, right = "CREATE VIEW cases AS SELECT nothing FROM visits", "CREATE VIEW controls AS SELECT sex FROM visits"
+	for _, step := range [][2]string{
+		{"BEGIN"}, {wrong, "42703"}, {right, "25P02"}, {"COMMIT"}, {"DROP VIEW controls", "42P01"},
+		{"BEGIN"}, {wrong, "42703"}, {"SAVEPOINT late; ROLLBACK TO late"}, {right, "25P02"}, {"ROLLBACK"},
+		{"BEGIN; SAVEPOINT early"}, {wrong, "42703"}, {"ROLLBACK TO early"}, {right}, {"COMMIT"}, {"DROP VIEW controls"},
+	} {
+		f.expect(c, step[0], step[1])
+	}
+}

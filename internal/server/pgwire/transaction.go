@@ -15,6 +15,8 @@ type transaction struct {
 	// hasFailed is set by an error once those have changed, and bars all but the transaction's end. PostgreSQL sets it after
 	// any error, but a transaction that has nothing to undo may as well go on.
 	hasFailed bool
+	// hadError is set by any error. The statement may have been a change of views, so no other may follow, or half would be saved.
+	hadError bool
 	// endsMessage is set during the last statement of a simple query. Any other may be followed by one that fails.
 	endsMessage bool
 	began       time.Time // see now
@@ -28,6 +30,7 @@ type savepoint struct {
 	name     string
 	settings settings
 	drafts   int // that came before it
+	hadError bool
 	// repeats counts the equal ones that followed it. Some drivers make one for each statement, and release none.
 	repeats int
 }
@@ -43,14 +46,16 @@ func mayFollowFailure(c command) bool { return c.tag == "COMMIT" || c.tag == "RO
 
 func (s *session) begin() { s.inTransaction = true }
 
-// fail is called for each error that the client is told of. One that tells it to send its statement again leaves it free to.
+// fail is called for each error that the client is told of. One that tells it to send its statement again leaves it free to,
+// unless views are at stake, since a script would go on without it.
 func (s *session) fail(told *refusal) {
 	if !s.inTransaction {
 		s.settings = s.atBegin
 		s.keepDrafts(0)
-	} else if told.state != stateBusy && told.state != stateOutOfReach {
-		s.hasFailed = !s.settings.equal(s.atBegin) || s.drafts != nil
+		return
 	}
+	mayRepeat := told.state == stateBusy || told.state == stateOutOfReach
+	s.hadError, s.hasFailed = true, s.hasFailed || s.drafts != nil || !mayRepeat && !s.settings.equal(s.atBegin)
 }
 
 // commit drops any drafts that have not been saved, and starts the next implicit transaction.
@@ -66,7 +71,7 @@ func (s *session) endTransaction(tag string, rest tokens) command {
 	rest, _ = rest.cut("transaction")
 	if name, isPartial := rest.cut("to"); isPartial {
 		return s.toSavepoint(tag, name, func(point *savepoint) {
-			s.settings, s.hasFailed = point.settings, false
+			s.settings, s.hasFailed, s.hadError = point.settings, false, point.hadError
 			s.keepDrafts(point.drafts)
 		})
 	}
@@ -99,10 +104,10 @@ func (s *session) savepointCommand(rest tokens) command {
 		if !s.inTransaction {
 			return nil, nil
 		}
-		point, bytes := &savepoint{name: name, settings: s.settings, drafts: len(s.drafts)}, 0
+		point, bytes := &savepoint{name: name, settings: s.settings, drafts: len(s.drafts), hadError: s.hadError}, 0
 		if last := len(s.savepoints) - 1; last < 0 || !s.settings.equal(s.savepoints[last].settings) {
 			bytes = (len(s.settings.lasting) + len(s.settings.local)) * maxValueBytes
-		} else if s.savepoints[last].name == name && s.savepoints[last].drafts == point.drafts {
+		} else if s.savepoints[last].name == name && s.savepoints[last].drafts == point.drafts && s.savepoints[last].hadError == point.hadError {
 			s.savepoints[last].repeats++
 			return nil, nil
 		}

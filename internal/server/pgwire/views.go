@@ -61,6 +61,10 @@ type draft struct {
 }
 
 func (s *session) draft(statement door.Statement) (err error) {
+	if s.hadError {
+		s.hasFailed = true
+		return errFailedTransaction
+	}
 	d := &draft{Statement: statement}
 	if d.views, err = s.Draft(s.request.ctx, d.SQL); err != nil {
 		return err
