@@ -74,7 +74,6 @@ func (p Profile) then(d day.Day, amount privacy.Rho) Profile {
 	return append(p, Step{d, amount})
 }
 
-
 // A join makes one amount of two. It is not a func, since a call for each step would take most of a charge's time.
 type join struct {
 	isLarger bool
@@ -101,7 +100,6 @@ func (j join) of(a, b privacy.Rho) privacy.Rho {
 func combine(a, b Profile, days day.Range, join join) Profile {
 	return appendJoined(nil, a, b, days, join).then(days.Last+1, 0)
 }
-
 
 // appendJoined appends the steps that combine has on those days, and leaves room for one more.
 func appendJoined(joined, a, b Profile, days day.Range, join join) Profile {
