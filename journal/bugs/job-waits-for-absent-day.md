@@ -39,7 +39,11 @@ These copies count for no load's durability. The node scans them only as a last 
 
 **Still open.** The script now states a larger size. A job also waits if its days have a load that is not yet merged and copied. Both could be narrowed further, by more disk and by slower loads.
 
-### No placement serves every dataset
+## With a vault
+
+Both proofs here cut the vault off too. With one in reach, [a stand-in](../stand-ins-for-rows.md) fetches the rows, and the job runs. `test/known/mended/job-waits-for-absent-day-with-a-vault.py` and `standin_test.go` show that. The open script has no vault.
+
+## No placement serves every dataset
 
 Let a shard have *r* replicas, on nodes that can each store *C* bits. A majority is *m* = ⌊*r*/2⌋ + 1 of them. Suppose that every job that fits is answered while only such a majority is up.
 

@@ -8,4 +8,8 @@
 
 **Tried, and undone.** For ten minutes after a node had refused any work for lack of room, it wanted no such copy. Both commands then passed in the simulation, whose disk has no reserve. On real disks, a tester could show no benefit in four layouts, but did see the cost: the copies were still missing 40 seconds after room had returned.
 
-**Open.** `TestKnownAShardsCopiesTakeAnErasuresRoom` shows it. It has not been seen on real processes.
+**Fix.** The thresholds for fetching and keeping those copies now lie above the room that the node needs to rewrite all that it keeps of its largest dataset. That needs no memory of refusals, and the copies return as soon as the room does.
+
+**Cost.** A tight disk has fewer such copies. With a vault, [a stand-in](../stand-ins-for-rows.md) makes up for that.
+
+**Test.** `TestAShardsCopiesLeaveRoomForAnErasure`. The bug has not been seen on real processes.

@@ -30,6 +30,8 @@ type doubt struct {
 	// unfound has the files that the last search found on no node, and denied those of them that all nodes and the vault said they lack.
 	// A file is lost once it was denied twice in a row, since one search could miss a copy that is being handed over.
 	unfound, denied, lost map[key]bool
+	// unfoundSince is when the last of those went missing.
+	unfoundSince time.Time
 	// via is a node that found all the unfound files. Only this node's own links are then at fault.
 	via transport.NodeID
 }
@@ -297,7 +299,10 @@ func (f *fetcher) searchBucket(view *catalog.View, dataset *catalog.Dataset, b b
 		replies := f.askEach(f.ctx, everyone, about(segmentstorepb.FileRequest_SEEK, b, unfound...))
 		nodes := namedBy(dataset.ID, replies)
 		unfound = those(unfound, func(k key) bool { return nodes[k] == nil })
-		after.unfound = setOf(unfound)
+		after.unfound, after.unfoundSince = setOf(unfound), before.unfoundSince
+		if slices.ContainsFunc(unfound, func(k key) bool { return !before.unfound[k] }) {
+			after.unfoundSince = time.Now()
+		}
 		// A node that knows of a later arrangement counts as silent, since a copy may be on a node that was not asked.
 		maps.DeleteFunc(replies, func(_ transport.NodeID, reply *fileReply) bool { return reply.Arranged > view.Arranged })
 		if len(replies) == len(everyone) {

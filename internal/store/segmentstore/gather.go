@@ -180,8 +180,10 @@ func (g *gather) assign(
 		if !canTake || s.config.Spared(s.self) {
 			node, isWilling = s.peers.Choose(p.ranking(b)[:choice.Holders], choice)
 		}
-		if canTake && !isWilling || node == 0 && mayTake && g.isLastResort {
+		if canTake && !isWilling {
 			node = s.self
+		} else if node == 0 && g.isLastResort {
+			node = s.lastResortFor(p, b, tried[b])
 		}
 		if i := indexOf(node); node == 0 {
 			unassigned = append(unassigned, b)

@@ -108,7 +108,7 @@ func (s *Store) maintain() (pause time.Duration) {
 func (s *Store) surveyAll(view *catalog.View) (surveys []*survey) {
 	var buckets errgroup.Group
 	buckets.SetLimit(parallelFetches)
-	isShardCopy := s.shardCopies(view)
+	isShardCopy, standsIn := s.shardCopies(view), s.stoodInCopies(view)
 	for _, dataset := range datasetsOf(view) {
 		p, popular := s.placementOf(view, dataset), s.popularOf(view, dataset)
 		for _, b := range bucketsOf(dataset) {
@@ -125,7 +125,8 @@ func (s *Store) surveyAll(view *catalog.View) (surveys []*survey) {
 				for _, file := range files {
 					// Only keepers apply a load, and the parcels of a large one are as large as its segments.
 					isHeld := isHolder && (file.kind != parcelFile || file.days.Len() <= routineDays || p.isKeeper(s.self, b))
-					if isHeld || file.kind == manifestFile || file.isSegment && p.IsActive(s.self) && (overlap(file.days, copied) || isShardCopy(dataset, file)) {
+					isSpare := !isHeld && file.isSegment && p.IsActive(s.self) && (overlap(file.days, copied) || isShardCopy(dataset, file))
+					if isHeld || file.kind == manifestFile || isSpare || standsIn(v, file) {
 						v.wanted = append(v.wanted, file)
 					} else {
 						v.others = append(v.others, file)

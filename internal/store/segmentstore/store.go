@@ -14,7 +14,7 @@
 //   - gather.go sends a scan to one holder of each bucket, and local.go runs it there. dispatch.go and offer.go choose that of a long one.
 //   - lanes.go has slabs built of the buckets that this node holds, and runs programs on those.
 //   - totals.go keeps sums of many days in memory, which spare scans those rows.
-//   - availability.go knows which files can't be found, so that no job on them is charged.
+//   - availability.go knows which files can't be found, so that no job on them is charged. standin.go fetches those from the vault.
 //
 // Exact results travel only between nodes. A file's name and size come from rows, so they
 // are in no error, log line or metric. journal/segment-store.md argues why all this is safe.
@@ -102,6 +102,7 @@ type limits struct {
 	lease    time.Duration // for which a load that shows no sign of life may still commit
 	stuck    time.Duration // before a node whose scans make no progress is given up
 	stalled  time.Duration // before a read that makes no progress is given up
+	standIn  time.Duration // before a node fetches files that no other within reach has
 	longScan time.Duration // is so many times a call's cost that offers add little to an overload
 
 	pieceBytes  int64 // of a file, in one call
@@ -117,7 +118,7 @@ type limits struct {
 }
 
 var standardLimits = limits{
-	round: 5 * time.Second, scrubAge: 6 * time.Hour, lease: 6 * time.Hour, stuck: 30 * time.Second, stalled: 4 * time.Second,
+	round: 5 * time.Second, scrubAge: 6 * time.Hour, lease: 6 * time.Hour, stuck: 30 * time.Second, stalled: 4 * time.Second, standIn: 30 * time.Second,
 	longScan: 10 * time.Millisecond, pieceBytes: 32 << 20, coldHolders: 2, firstClassRows: 128e6, popularRows: 32e6, classesOnShards: 1,
 }
 
