@@ -36,6 +36,15 @@ A removal also overlooks the answers that the leaving node took in the last 10 s
 - A plain `ration status` under steady large loads still says that one is to be merged, which is true.
 - A node that is slow keeps the cluster unhealthy. It holds up a removal only if its disk of rows hangs.
 - A node of 0.4.0 reports no such version, and is judged as before.
-- Under steady loads the next merge waits five times as long as the last one took, with no bound, and a wait for health needs that merge. On four cores, merges in `test/together` took up to 7 s and waits up to 35 s.
-  Beside a whole CI at a load of 150 on 32 cores, its waits for health took 150 to 190 s, and with three clusters on four cores two passed the 300 s that it allows.
-  A bound would make a large history be rewritten more often. Letting a wait for health start the merge would not. Neither has been tried.
+
+## The pause before a merge
+
+Under steady loads the next merge waited five times as long as the last one took, and a wait for health needs that merge. So health could take seven merges' time. On four cores, merges in `test/together` took up to 7 s and waits up to 35 s.
+Beside a whole CI at a load of 150 on 32 cores, its waits for health took 150 to 190 s, and with three clusters on four cores two passed the 300 s that it allows.
+
+The pause is now at most a minute, or the last merge's time if that is longer. By calculation, a merge of 45 s gives a wait of 150 s where it gave 315, and nothing changes for merges of up to 12 s.
+
+| Option | Why not |
+|---|---|
+| A fixed minute | A history whose merges take ten would be rewritten nearly all the time. Now merging takes at most half of it, where it took a sixth. |
+| A wait for health starts the merge | A monitor that keeps waiting would then set the pace, and an erasure's wait would not. |

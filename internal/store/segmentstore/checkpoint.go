@@ -29,7 +29,14 @@ const (
 	// Both grow with the time of the last merge, so that a history in many loads isn't rewritten for each.
 	quietMerges, waitedMerges = 2, 5
 	longestQuietTime          = 20 * time.Second
+	// Health and erasures wait for a merge too. So it is put off for no longer than this, or than the last one took.
+	longestGrownWait = time.Minute
 )
+
+// pausesAfter returns how long loads must pause, and how long they can put a merge off, after one that took some time.
+func pausesAfter(mergeTime time.Duration) (quiet, longest time.Duration) {
+	return min(max(quietTime, quietMerges*mergeTime), longestQuietTime), max(longestWait, min(waitedMerges*mergeTime, longestGrownWait), mergeTime)
+}
 
 // checkpointer moves each dataset's checkpoints on, while its node leads. Each dataset has its own goroutine, so a large one holds up no other.
 type checkpointer struct {
@@ -91,7 +98,7 @@ func (s *Store) oldestPin(ctx context.Context, dataset *catalog.Dataset) uint64 
 
 // mergeLoads waits for a quiet moment, and makes a checkpoint of all loads so far.
 func (s *Store) mergeLoads(ctx context.Context, id uint32, mergeTime *time.Duration) error {
-	quiet, longest := min(max(quietTime, quietMerges**mergeTime), longestQuietTime), max(longestWait, waitedMerges**mergeTime)
+	quiet, longest := pausesAfter(*mergeTime)
 	view := s.view()
 	dataset := view.DatasetByID(id)
 	// The tables of a folder come one after another, and each can take longer than the quiet time. A checkpoint would also discard the trial's work.
@@ -100,7 +107,7 @@ func (s *Store) mergeLoads(ctx context.Context, id uint32, mergeTime *time.Durat
 	}
 	for began, last := time.Now(), dataset.Storage.Newest.Version; isLoading(last) && time.Since(began) < longest; {
 		last = headOf(dataset).version
-		if err := sleep(ctx, quiet+rand.N(quiet)); err != nil {
+		if err := sleep(ctx, min(quiet+rand.N(quiet), longest-time.Since(began))); err != nil {
 			return err
 		}
 		view = s.view()

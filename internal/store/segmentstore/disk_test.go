@@ -210,6 +210,29 @@ func TestALongScanGoesOnInMemoryIfEveryKeeperFillsAfterACommit(t *testing.T) {
 	})
 }
 
+func TestAFirstLoadThatNoKeeperCouldMergeIsRefused(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		load, n := must(c.put(1, allDays, bucket.Replace)), c.node(1)
+		n.roomBytes.Store(n.usedBytes() * 3 / 2)
+		if err := c.finish(1, load); !errors.Is(err, ErrNoRoomToRewrite) {
+			c.t.Errorf("the load ended with %v", err)
+		}
+	})
+}
+
+func TestAnUploadLeavesRoomToMergeTheLoadsBeforeIt(t *testing.T) {
+	simulate(t, 1, 1, func(c *cluster) {
+		c.fill()
+		c.must(c.load(1, allDays, bucket.Replace)) // its merge waits for a quiet moment
+		n := c.node(1)
+		c.must(n.Await(n.store.ctx, c.view().Version))
+		n.roomBytes.Store(n.usedBytes() + int64(n.store.owedBytes(c.view())))
+		if _, err := c.put(1, newDays, bucket.Replace); err == nil && headOf(c.dataset()).isDerived() {
+			c.t.Error("an upload has taken that room")
+		}
+	})
+}
+
 func TestKnownALongScanWaitsIfEveryKeeperLacksDiskAndMemoryAfterACommit(t *testing.T) {
 	simulate(t, 1, 1, func(c *cluster) {
 		days, n := day.Range{Last: (mostBuiltSegments+1)*day.RunDays - 1}, c.node(1)

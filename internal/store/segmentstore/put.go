@@ -56,13 +56,14 @@ func (c *common) replicate(ctx context.Context, dataset *catalog.Dataset, b buck
 	})
 }
 
-func (d *localDisk) storeParcel(ctx context.Context, k key, data []byte) error {
+// storeParcel leaves room for the merges that are owed.
+func (d *localDisk) storeParcel(ctx context.Context, k key, data []byte, owedBytes int) error {
 	release, err := hold(ctx, d.storing)
 	if err != nil {
 		return err
 	}
 	defer release()
-	switch err = d.checkRoom(len(data), wholeReserve); {
+	switch err = d.checkRoom(len(data)+owedBytes, wholeReserve); {
 	case !k.matches(data):
 		err = errDamaged
 	case err == nil:

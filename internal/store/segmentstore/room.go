@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"ration/internal/bucket"
 	"ration/internal/catalog"
 	"ration/internal/store/scanning"
 )
@@ -66,19 +67,75 @@ func (d *localDisk) writeIfRoom(k key, data []byte) error {
 	return d.localFiles.writeUnlessHung(k, data)
 }
 
-// checkRoomToMerge refuses a large load if this node could not write the segments of its days again, in all buckets that it keeps.
-// Jobs on those days would wait for that. An erasure needs no such check, since its trial does the writing.
-func (d *localDisk) checkRoomToMerge(dataset *catalog.Dataset, base *manifest, load catalog.Load) error {
+// checkRoomToMerge refuses a large load if this node could not merge it with the large ones before it. Jobs on those days would wait
+// for that. The bucket stands for all that the node keeps. An erasure needs no such check, since its trial does the writing.
+func (mc *manifestCache) checkRoomToMerge(dataset *catalog.Dataset, b bucketID, base *manifest, load catalog.Load) error {
 	if !IsLarge(load) || load.Kind.Withdraws() {
 		return nil
 	}
-	sizeBytes := 0
-	parts, _ := base.state.Segments(load.Table, load.Days) // lost days take no room
-	for _, part := range parts {
-		file, _ := part.File()
-		sizeBytes += int(file.SizeBytes)
+	toWrite := bytesToMerge(dataset.ID, b, base, append(largeLoadsOf(dataset), load)) * mc.countKeptBuckets(dataset)
+	return mc.localDisk.checkRoom(max(0, toWrite-mc.bytesWrittenEarly(dataset)), halfReserve)
+}
+
+// owedBytes estimates what this node has yet to write for the large loads that are committed.
+func (mc *manifestCache) owedBytes(view *catalog.View) (owed int) {
+	for _, dataset := range datasetsOf(view) {
+		loads, toWrite := largeLoadsOf(dataset), 0
+		if len(loads) == 0 {
+			continue
+		}
+		for _, b := range bucketsOf(dataset) {
+			if base := mc.knownManifest(dataset.ID, dataset.Storage.Newest, b); base != nil && mc.placementOf(view, dataset).isKeeper(mc.self, b) {
+				toWrite += bytesToMerge(dataset.ID, b, base, loads)
+			}
+		}
+		owed += max(0, toWrite-mc.bytesWrittenEarly(dataset))
 	}
-	return d.checkRoom(sizeBytes*d.countKeptBuckets(dataset), halfReserve)
+	return owed
+}
+
+func largeLoadsOf(dataset *catalog.Dataset) []catalog.Load {
+	return those(headOf(dataset).loads(dataset), func(load catalog.Load) bool { return IsLarge(load) && !load.Kind.Withdraws() })
+}
+
+// bytesToMerge estimates the segments that some loads make of a bucket. Rows take about as much room there as in parcels.
+// A replacement counts only if it is larger than what it finds, since it usually takes that one's place.
+func bytesToMerge(dataset uint32, b bucketID, base *manifest, loads []catalog.Load) (sum int) {
+	isCounted := map[bucket.Name]bool{}
+	for _, load := range loads {
+		var stored, sent int
+		parts, _ := base.state.Segments(load.Table, load.Days) // lost days take no room
+		for _, part := range parts {
+			file, _ := part.File()
+			if stored += int(file.SizeBytes); !isCounted[file.Name] {
+				sum, isCounted[file.Name] = sum+int(file.SizeBytes), true
+			}
+		}
+		for _, parcel := range parcelsOf(dataset, b, load) {
+			sent += int(parcel.sizeBytes)
+		}
+		if sum += sent; load.Kind == bucket.Replace {
+			sum -= min(sent, stored)
+		}
+	}
+	return sum
+}
+
+// bytesWrittenEarly sums a dataset's files here that no checkpoint names. The next merge either names them, or has their room.
+func (mc *manifestCache) bytesWrittenEarly(dataset *catalog.Dataset) (sum int) {
+	isLive := map[key]bool{}
+	for _, b := range bucketsOf(dataset) {
+		files, _ := mc.liveFiles(dataset, b)
+		for _, file := range files {
+			isLive[file.key] = true
+		}
+	}
+	for _, c := range mc.localDisk.localFiles.list() {
+		if c.key.dataset == dataset.ID && c.key.kind == bucketFile && !isLive[c.key] {
+			sum += int(c.sizeBytes)
+		}
+	}
+	return sum
 }
 
 // onlyRetires reports whether a dataset's next checkpoint has nothing but retirements. Those make room, so they may use the reserve.

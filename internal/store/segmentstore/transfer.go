@@ -158,7 +158,7 @@ func (s *Store) serveFile(ctx context.Context, _ transport.NodeID, payload []byt
 	var named []key
 	switch verb := request.Verb; {
 	case verb == segmentstorepb.FileRequest_STORE && len(keys) == 1:
-		err = s.storeParcel(ctx, keys[0], request.Data)
+		err = s.storeParcel(ctx, keys[0], request.Data, s.owedBytes(s.view()))
 	case verb == segmentstorepb.FileRequest_FETCH && len(keys) == 1:
 		reply.Data, reply.SizeBytes, err = s.localFiles.readPiece(keys[0], request.Offset, cmp.Or(max(request.MostBytes, 0), math.MaxInt64))
 	case verb == segmentstorepb.FileRequest_SEEK:
