@@ -96,6 +96,8 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [No allowance by default](default-allowance.md)
 - [With no allowance, a restore is a failover](exact-restores.md)
 - [Ending a hold through the vault](vetoes.md)
+- [Stand-ins for rows that are out of reach](stand-ins-for-rows.md)
+- [The waits that stay](waits-that-stay.md)
 - [A busy or distant vault](swamping-the-vault.md)
 - [A slow vault is not an outage](slow-vaults.md)
 - [With a vault, the vault decides what happened](salvage-with-a-vault.md)

@@ -10,6 +10,6 @@
 
 Release 0.5.0 left this open, since the fix that was then in mind changed the shard's own rule.
 
-**Cost.** After a deletion that was cut off, the jobs wait until it is repeated, a day is loaded or their patience ends.
+**Cost.** After a deletion that was cut off, the jobs wait for some seconds, until the catalog's leader opens the dataset again.
 
 **Test.** `TestOnlyADeletionThatSucceedsCancelsWaitingJobs`.

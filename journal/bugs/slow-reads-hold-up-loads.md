@@ -13,3 +13,11 @@
 **What is left.** Reads of under 25 ms still add up. A node whose folder cannot even be listed does not start, as if its machine were down.
 
 **Tests.** `TestOneNodesHungReadsHoldUpNoLoad`, `TestASlowDiskHoldsUpNoScanOfANewLoad`, `TestADiskThatIsNeverOverdueHoldsUpNoScan` and `TestTheCheckOfFormatsPassesRowsWhoseReadsHang`.
+
+## Disks that take under 25 ms
+
+**How it showed.** In the store's simulation, a first scan on a disk of 20 ms a read took 316 ms, and no read was slow enough to ask a peer. A lower fixed limit would have a cluster of spinning disks make every read twice.
+
+**Fix.** After a read of over 4 ms the next is raced against another keeper, unless the node's own disk has won a race in the last 10 seconds. Beside disks like its own, the scan took as long as before. The status still calls such a node healthy, since it no longer holds jobs up.
+
+**Test.** `TestADiskThatIsNeverSlowHoldsUpNoColdScan`. It was not timed on real disks.

@@ -36,23 +36,24 @@ type cluster struct {
 	dayLimit   string // ends the schema's unit
 	hasLanes   bool   // and so its programs run in them
 	// isCompact gives the dataset a second table, and so one bucket, and has its loads pack their segments.
-	isCompact   bool
-	t           *testing.T
-	release     catalog.Release // if not the present one
-	limits      limits
-	memoryBytes int64
-	onlyLarge   transport.NodeID // if set, all other nodes have 1 GiB
-	vault       *vault.Memory
-	vaultIsAway atomic.Bool // as the nodes' checks of it say
-	logger      *slog.Logger
-	isFenced    atomic.Bool // as by a restore, so that nothing is shipped
-	spared      atomic.Uint32
-	lagging     atomic.Uint32 // a node that hears of no change to the catalog
-	regaining   atomic.Uint32 // a node that has a lost history with all of its files
-	scanCalls   atomic.Int64
-	slow        atomic.Uint32 // a node's ID
-	running     sync.WaitGroup
-	cutLinks    sync.Map // has pairs of nodes, the lower first
+	isCompact        bool
+	t                *testing.T
+	release          catalog.Release // if not the present one
+	limits           limits
+	memoryBytes      int64
+	mostTravelMillis int              // of a message, if not the usual
+	onlyLarge        transport.NodeID // if set, all other nodes have 1 GiB
+	vault            *vault.Memory
+	vaultIsAway      atomic.Bool // as the nodes' checks of it say
+	logger           *slog.Logger
+	isFenced         atomic.Bool // as by a restore, so that nothing is shipped
+	spared           atomic.Uint32
+	lagging          atomic.Uint32 // a node that hears of no change to the catalog
+	regaining        atomic.Uint32 // a node that has a lost history with all of its files
+	scanCalls        atomic.Int64
+	slow             atomic.Uint32 // a node's ID
+	running          sync.WaitGroup
+	cutLinks         sync.Map // has pairs of nodes, the lower first
 
 	mutex   sync.Mutex
 	random  *rand.Rand
@@ -347,7 +348,7 @@ func (n *simulatedNode) Call(ctx context.Context, to transport.NodeID, kind tran
 		peer = c.node(to)
 	}
 	travels := func() bool {
-		return sleep(ctx, time.Duration(1+c.draw(20))*time.Millisecond) == nil && n.ctx.Err() == nil && (peer == n || n.reaches(peer))
+		return sleep(ctx, time.Duration(1+c.draw(cmp.Or(c.mostTravelMillis, 20)))*time.Millisecond) == nil && n.ctx.Err() == nil && (peer == n || n.reaches(peer))
 	}
 	if kind == transport.BucketScan {
 		c.scanCalls.Add(1)

@@ -52,13 +52,15 @@ type localFiles struct {
 	// clock counts rounds of maintenance, and wantedBytes the bytes that found no room in memory during this one.
 	clock, wantedBytes atomic.Int64
 	// lentBytes is what the legs of scans hold beyond the cache.
-	lentBytes       atomic.Int64
-	mostLentBytes   int64
-	overtakenReads  atomic.Int64 // that go on, though another node has sent their bytes
-	overdueReads    atomic.Int64 // of those
-	lastReadWasSlow atomic.Bool
-	legs            atomic.Int64 // under way
-	lastShortage    atomic.Pointer[time.Time]
+	lentBytes      atomic.Int64
+	mostLentBytes  int64
+	overtakenReads atomic.Int64 // that go on, though another node has sent their bytes
+	overdueReads   atomic.Int64 // of those
+	legs           atomic.Int64 // under way
+	lastShortage   atomic.Pointer[time.Time]
+	// See slowdisk.go for these.
+	lastReadWasSlow, lastReadWasSluggish atomic.Bool
+	wonAt                                atomic.Pointer[time.Time]
 	// failedSyncs counts the failures that may have hit any file which was not yet known to be durable.
 	failedSyncs atomic.Int64
 

@@ -55,13 +55,12 @@ func TestASlowDiskHoldsUpNoScanOfANewLoad(t *testing.T) {
 	})
 }
 
-func TestKnownADiskThatIsNeverSlowHoldsUpAColdScan(t *testing.T) {
+func TestADiskThatIsNeverSlowHoldsUpNoColdScan(t *testing.T) {
 	simulate(t, 3, 3, func(c *cluster) {
 		c.fill()
 		c.makeCold(slowAfter * 4 / 5)
-		if c.timeOfSum() < 10*slowAfter {
-			c.t.Error("the bug has gone, so take it out of the README's known issues")
+		if took := c.timeOfSum(); took >= 10*slowAfter {
+			c.t.Errorf("the scan took %s", took)
 		}
-	})
-	t.Skip("KNOWN BUG: a node turns to other copies only after a read of over 25 ms")
+	}, func(c *cluster) { c.mostTravelMillis = 1 })
 }
