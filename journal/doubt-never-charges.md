@@ -61,4 +61,4 @@ With 600 connections waiting on three nodes, all had their answers 0.3 s after a
 
 A search finds only what is applied, so a waiting job also missed a whole answer that was proposed just ahead of it. The leader now notes such proposals by fingerprint, and puts off the job's own until that one is applied. It does so for five seconds at most, or a stream of them could keep the job waiting.
 
-**What is left.** Two new jobs that race both pay, even if one's answer holds the other's. A leader that is replaced starts the two minutes again for a job that was first queued for budget.
+**What is left.** Two new jobs that race both pay, even if one's answer holds the other's.

@@ -58,10 +58,8 @@ type checked struct {
 	useless []pb.Key
 	// isNotShared says that the shared tables were read, and do not answer it.
 	isNotShared bool
-	// unreadSince is when its free answer was first out of reach. It is zero unless it was in the last attempt.
-	unreadSince time.Time
-	// wasSure says that some attempt has had no such doubt.
-	wasSure bool
+	// unreadUntil is when, by the shard's clock, this leader will have waited long for its free answer. It is 0 unless that was out of reach in the last attempt.
+	unreadUntil time.Duration
 }
 
 // searchesLife bounds how late a review learns of an update's names.

@@ -125,7 +125,7 @@ func (l *leader) describeCharges(vetoes []*pb.Veto) {
 		if veto := byAttempt[decide.GetAttempt().ID()]; veto != nil {
 			veto.Job, byJob[key] = decide.Job, veto
 		}
-		if len(byJob) == 0 || key.ID == "" {
+		if len(byJob) == 0 || decide == nil && command.GetEnd().GetState() != pb.State_STATE_EXPIRED {
 			continue
 		}
 		switch veto := byJob[l.Record(key).GetOriginal().Key()]; {

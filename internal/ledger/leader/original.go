@@ -118,26 +118,28 @@ func (l *leader) readOriginal(node uint32, paid *pb.Record, done func(readable, 
 }
 
 // hasWaitedLongForFree notes whether an attempt has found its waiting job's free answer out of reach, and reports whether the job is now to be refused for that.
-// The wait of a job that was queued for this reason counts from its arrival, so that no new leader starts it again.
-// One that has used its time up, as during an outage of its shard, still gets a short wait.
+// A wait that lasts is logged, so that no new leader starts it again. That one still waits a little, since its election may be the cause.
 func (l *leader) hasWaitedLongForFree(a *attempt) bool {
 	const leastWait = 20 * time.Second
-	if l.Waiter(a.key) == nil {
+	waiter := l.Waiter(a.key)
+	if waiter == nil {
 		return false
 	}
-	known := &l.noteOn(a.key).checked
+	known, until := &l.noteOn(a.key).checked, waiter.UnreadUntilMillis
 	if !a.obstacle.GetUnchecked() || a.readable != nil {
-		known.unreadSince, known.wasSure = time.Time{}, true
-		return false
+		known.unreadUntil, until = 0, 0
+	} else if known.unreadUntil == 0 {
+		known.unreadUntil = l.clock + ledger.LongestWaitForFree
 	}
-	if known.unreadSince.IsZero() {
-		known.unreadSince = l.now
+	hasLasted := known.unreadUntil != 0 && known.unreadUntil-l.clock <= ledger.LongestWaitForFree-leastWait
+	if hasLasted && until == 0 {
+		until = known.unreadUntil.Milliseconds()
 	}
-	began := known.unreadSince
-	if record := l.Record(a.key); record.Obstacle.GetUnchecked() && !known.wasSure {
-		began = time.UnixMilli(record.SubmittedMillis)
+	if until != waiter.UnreadUntilMillis && l.KeepsUnreadWaits() {
+		end := &pb.End{Analyst: a.key.Analyst, Id: a.key.ID, UnreadUntilMillis: &until}
+		l.proposeLazily(&pb.Command{Kind: &pb.Command_End{End: end}}, nil)
 	}
-	return !l.recently(known.unreadSince, leastWait) && l.now.Sub(began).Abs() >= ledger.LongestWaitForFree
+	return hasLasted && l.clock.Milliseconds() >= until
 }
 
 // unreadableAnswers is a set of fingerprints. A job that pays for such a question, with reuse off, takes the unreadable answer's place.

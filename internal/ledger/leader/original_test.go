@@ -110,22 +110,33 @@ func TestAJobThatAwaitsAPurchasePaysOnlyOnceThatIsRead(t *testing.T) {
 	}
 }
 
-func TestANewLeaderStartsNoNewWaitForALostAnswer(t *testing.T) {
+// withLostAnswer has a job wait for an answer that can't be read. It may first have been queued for want of its rows.
+func withLostAnswer(t *testing.T, wasQueued bool) (*cluster, *pb.Job) {
 	c, first, again := newCluster(t, 1, immediate()), newJob("first", 0, 6, 10), newJob("again", 0, 6, 10)
-	c.notifyStored(first, c.submit(first).Draw.Nonce)
-	again.Fingerprint, again.Reuse, c.unreadable = first.Fingerprint, true, true
+	c.change(func(uint64, *pb.DatasetChange) { c.catalog.Release = 7 })
+	again.Fingerprint, again.Reuse, again.Indexing = first.Fingerprint, true, pb.Indexing_INDEXING_HERE
+	if c.noData = wasQueued; wasQueued {
+		c.ask(0, &pb.Request{Kind: &pb.Request_SubmitDataless{SubmitDataless: pb.Encode(again)}})
+	}
+	call := c.begin(first)
+	c.notifyStored(first, pb.Decode[pb.Record](c.await(call).Record).Draw.Nonce)
+	c.unreadable = true
 	c.wantState(c.submit(again), pb.State_STATE_WAITING)
-	c.run(100 * time.Second)
-	c.members[0].restart()
-	c.run(time.Minute)
-	c.wantRefusedForFree(again)
+	return c, again
+}
+
+func TestANewLeaderStartsNoNewWaitForALostAnswer(t *testing.T) {
+	for _, wasQueued := range []bool{false, true} {
+		c, again := withLostAnswer(t, wasQueued)
+		c.run(100 * time.Second)
+		c.members[0].restart()
+		c.run(time.Minute)
+		c.wantRefusedForFree(again)
+	}
 }
 
 func TestAJobThatHasLongBeenQueuedStillWaitsForALostAnswer(t *testing.T) {
-	c, first, again := newCluster(t, 1, immediate()), newJob("first", 0, 6, 10), newJob("again", 0, 6, 10)
-	c.notifyStored(first, c.submit(first).Draw.Nonce)
-	again.Fingerprint, again.Reuse, c.unreadable = first.Fingerprint, true, true
-	c.wantState(c.submit(again), pb.State_STATE_WAITING)
+	c, again := withLostAnswer(t, false)
 	c.run(ledger.LongestWaitForFree - time.Second)
 	c.members[0].restart()
 	c.run(15 * time.Second)

@@ -151,6 +151,9 @@ func (s *Shard) end(end *pb.End) []byte {
 	switch {
 	case end.Outlasts != 0:
 		return s.outlast(key, end.Outlasts)
+	case end.UnreadUntilMillis != nil:
+		s.waiting.setUnreadUntil(key, *end.UnreadUntilMillis)
+		return stored
 	case end.State == pb.State_STATE_ABANDONED:
 		return s.abandon(key)
 	case record == nil && end.State == pb.State_STATE_CANCELLED && s.format >= FormatV3:

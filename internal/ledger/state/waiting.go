@@ -110,6 +110,16 @@ func (w *waitingJobs) save(waiter *pb.Waiter) {
 	w.store.Set(numberedKey(prefixWaiter, 0, waiter.Ticket), pb.Encode(waiter))
 }
 
+// KeepsUnreadWaits reports whether an End may set a waiting job's UnreadUntilMillis.
+func (t *jobTable) KeepsUnreadWaits() bool { return t.catalogCopy.isPast060() }
+
+func (w *waitingJobs) setUnreadUntil(key pb.Key, millis int64) {
+	if waiter := w.byKey[key]; waiter != nil {
+		waiter.UnreadUntilMillis = millis
+		w.save(waiter)
+	}
+}
+
 // remove reports whether the job was waiting.
 func (w *waitingJobs) remove(key pb.Key) bool {
 	waiter := w.byKey[key]

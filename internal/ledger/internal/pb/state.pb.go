@@ -1543,9 +1543,11 @@ type Waiter struct {
 	ExpiryMillis int64  `protobuf:"varint,5,opt,name=expiry_millis,json=expiryMillis,proto3" json:"expiry_millis,omitempty"`
 	RevokedAt    uint64 `protobuf:"varint,6,opt,name=revoked_at,json=revokedAt,proto3" json:"revoked_at,omitempty"`
 	// The size of its request.
-	Bytes         uint32 `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Bytes uint32 `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// By the shard's clock, when it is refused if its free answer stays out of reach, or 0. Absent while some node has release 0.6.0.
+	UnreadUntilMillis int64 `protobuf:"varint,230,opt,name=unread_until_millis,json=unreadUntilMillis,proto3" json:"unread_until_millis,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Waiter) Reset() {
@@ -1623,6 +1625,13 @@ func (x *Waiter) GetRevokedAt() uint64 {
 func (x *Waiter) GetBytes() uint32 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Waiter) GetUnreadUntilMillis() int64 {
+	if x != nil {
+		return x.UnreadUntilMillis
 	}
 	return 0
 }
@@ -3601,9 +3610,11 @@ type End struct {
 	State    State                  `protobuf:"varint,3,opt,name=state,proto3,enum=ration.ledger.State" json:"state,omitempty"`
 	Obstacle *Obstacle              `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	// Unless it is 0, the job does not end: it reads nothing that was withdrawn at this version of the catalog.
-	Outlasts      uint64 `protobuf:"varint,15,opt,name=outlasts,proto3" json:"outlasts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Outlasts uint64 `protobuf:"varint,15,opt,name=outlasts,proto3" json:"outlasts,omitempty"`
+	// If it is set, the job does not end, and its Waiter gets this value. It waits for release 7.
+	UnreadUntilMillis *int64 `protobuf:"varint,230,opt,name=unread_until_millis,json=unreadUntilMillis,proto3,oneof" json:"unread_until_millis,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *End) Reset() {
@@ -3667,6 +3678,13 @@ func (x *End) GetObstacle() *Obstacle {
 func (x *End) GetOutlasts() uint64 {
 	if x != nil {
 		return x.Outlasts
+	}
+	return 0
+}
+
+func (x *End) GetUnreadUntilMillis() int64 {
+	if x != nil && x.UnreadUntilMillis != nil {
+		return *x.UnreadUntilMillis
 	}
 	return 0
 }
@@ -5163,7 +5181,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x05cells\x18\a \x01(\rR\x05cells\"6\n" +
 	"\x04Head\x12\x18\n" +
 	"\acharges\x18\x01 \x01(\x04R\acharges\x12\x14\n" +
-	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xdd\x01\n" +
+	"\x05chain\x18\x02 \x01(\fR\x05chain\"\x8e\x02\n" +
 	"\x06Waiter\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12*\n" +
@@ -5172,7 +5190,8 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\rexpiry_millis\x18\x05 \x01(\x03R\fexpiryMillis\x12\x1d\n" +
 	"\n" +
 	"revoked_at\x18\x06 \x01(\x04R\trevokedAt\x12\x14\n" +
-	"\x05bytes\x18\a \x01(\rR\x05bytes\"\xa0\x01\n" +
+	"\x05bytes\x18\a \x01(\rR\x05bytes\x12/\n" +
+	"\x13unread_until_millis\x18\xe6\x01 \x01(\x03R\x11unreadUntilMillis\"\xa0\x01\n" +
 	"\x04Hold\x120\n" +
 	"\aattempt\x18\x01 \x01(\v2\x16.ration.ledger.AttemptR\aattempt\x12*\n" +
 	"\x05claim\x18\x02 \x01(\v2\x14.ration.ledger.ClaimR\x05claim\x12!\n" +
@@ -5337,13 +5356,15 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\tUnvaulted\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12'\n" +
-	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\xac\x01\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersion\"\xfa\x01\n" +
 	"\x03End\x12\x18\n" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12*\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x14.ration.ledger.StateR\x05state\x123\n" +
 	"\bobstacle\x18\x04 \x01(\v2\x17.ration.ledger.ObstacleR\bobstacle\x12\x1a\n" +
-	"\boutlasts\x18\x0f \x01(\x04R\boutlasts\"\x91\x01\n" +
+	"\boutlasts\x18\x0f \x01(\x04R\boutlasts\x124\n" +
+	"\x13unread_until_millis\x18\xe6\x01 \x01(\x03H\x00R\x11unreadUntilMillis\x88\x01\x01B\x16\n" +
+	"\x14_unread_until_millis\"\x91\x01\n" +
 	"\aRecover\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\rR\adataset\x12\x1a\n" +
 	"\bcompared\x18\x02 \x01(\x04R\bcompared\x123\n" +
@@ -5653,6 +5674,7 @@ func file_internal_ledger_internal_pb_state_proto_init() {
 		(*Command_Crowding)(nil),
 		(*Command_Heed)(nil),
 	}
+	file_internal_ledger_internal_pb_state_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

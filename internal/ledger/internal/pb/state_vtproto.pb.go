@@ -1301,6 +1301,13 @@ func (m *Waiter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnreadUntilMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreadUntilMillis))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Bytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
 		i--
@@ -3425,6 +3432,13 @@ func (m *End) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnreadUntilMillis != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UnreadUntilMillis))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Outlasts != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outlasts))
 		i--
@@ -5306,6 +5320,9 @@ func (m *Waiter) SizeVT() (n int) {
 	if m.Bytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
 	}
+	if m.UnreadUntilMillis != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreadUntilMillis))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6212,6 +6229,9 @@ func (m *End) SizeVT() (n int) {
 	}
 	if m.Outlasts != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Outlasts))
+	}
+	if m.UnreadUntilMillis != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UnreadUntilMillis))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10247,6 +10267,25 @@ func (m *Waiter) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Bytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadUntilMillis", wireType)
+			}
+			m.UnreadUntilMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreadUntilMillis |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15474,6 +15513,26 @@ func (m *End) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadUntilMillis", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnreadUntilMillis = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
