@@ -17,29 +17,44 @@ in the vault until it was full. It also sent all of them before any job could ru
 Rules 1, 2 and 4 change nothing in what a record means. Entries that are read back from the store are believed only if their chain of hashes leads to the hash that the replica stored for the last of them.
 Otherwise, as in a store that 0.6.0 wrote, the leader sends a snapshot.
 
-Rule 3 is the only new deletion. It must never delete a part of a snapshot that a record names, now or later. A leader L deletes a snapshot's parts only if all of these hold:
+Rule 3 is the only new deletion. It must never delete a part of a snapshot that a record names, now or later. A deletion has no condition, and its caller may be paused for any time before it.
+So the leader L must know, when it decides, that the snapshot's writer W **can never name it.** L deletes a snapshot's parts only if all of these hold:
 
-- L may replace the record, and neither that record nor L's own draft or upload has the snapshot.
-- Either that record has an entry of L's own term, or L's calls have kept failing and it can't ship.
-- Two listings show the same highest part, and L has led for 10 seconds between them. At most 250 ms are counted between two of its turns, so a pause does not count.
-- After the second listing, its highest part is marked as an inner one, or is as large as 0.6.0 made only those. So the snapshot is unfinished, and no record has named it yet.
+1. L may replace the record, and neither that record nor L's own draft or upload has the snapshot.
+2. One of these was true before the second listing began:
+   - **Fenced.** That record has an entry of L's own term.
+   - **Given up.** L's own process began the snapshot, and ended it before it was ever in a draft.
+   - **Deposed.** Every voter of the group has answered L in L's term, and the group's members last changed before the record's head or the snapshot's own index.
+3. Two listings show the same highest part, and L has led for 10 seconds between them. At most 250 ms are counted between two of its turns, so a pause does not count.
+4. After the second listing, its highest part is marked as an inner one, or is as large as 0.6.0 made only those. So the snapshot is unfinished, and no swap that names it is on its way.
 
-Only the snapshot's own writer W could still finish it, and name it.
+Then W can't name it:
 
 - **W is not a later leader of the same Raft group.** Its parts would then have been listed after L was deposed, and Raft ends a deposed leader's term within two election timeouts, which is far less than 10 seconds of turns.
-- **W is not of a later epoch,** since L reads the record after the second listing, and deletes nothing if its epoch is later.
-- **If W is an earlier leader,** then it has been paused or hung for those 10 seconds, or it would have stepped down too. Once any record has an entry of L's term, W lacks the head and can never swap.
-  In a cluster that ships, that is the end of the proof.
+- **W is not of a later epoch,** since L reads the record after the second listing, and deletes nothing if its epoch is later. One of an earlier epoch was fenced by the restore.
+- **Fenced:** W lacks the head, and can never swap.
+- **Given up:** only the state of one term in one process can name a snapshot, and that state has dropped it.
+- **Deposed:** a replica answers in a later term only after it has dropped its own term's state. Its upload may still run to the end, but nobody is left to name it. That holds for release 0.6.0 too.
+  If W is no voter any more, it left at or before the last change of members. Then it wrote no snapshot of a higher index, and it leads with no log that has a later head.
 
-A group that was rolled back while the true one still runs has two leaders, but that too ends with the first entry that either ships.
+The last two need no write, and so work in a full vault. **The price:** if a dead leader's parts have filled the vault, the group waits until that node is back, or an operator makes room.
 
-What is left is a group that can ship nothing in L's term, as in a full vault. W must wake, finish its upload, list its parts and land its swap, all before it hears of the new term.
-Its listing fails if L has deleted anything. So L must also be paused, just between reading the highest part and its first deletion, for all that time. A writer of release 0.6.0 makes no such listing, so there W's pause is enough.
-The record then lacks files until the leader's next check replaces them, which is at most 30 seconds and one snapshot later. Data is lost only if a majority of the group's disks is lost in that time too.
+"Deposed" takes Raft's own assumption, that each replica runs once. It fails if copies of *all* of a group's machines run beside the originals, and neither side has shipped an entry.
+It also can't see a removal that only release 0.6.0 applied, of a node that has been paused ever since. Both also need a vault that takes no write, and L paused just before its first deletion.
+Otherwise W's listing of its parts fails, and it names nothing.
 
-No rule can close that gap. Only a swap of the record can fence W, a full vault takes no swap, and a paused upload has the same files as a failed one.
+## What else was weighed
 
-A second reader killed one leader in mid-upload and paused another for 14 seconds. Their parts were deleted, and [the restores](reusing-parts.md#why-trimming-is-still-safe) lost nothing. A full vault was not tried.
+| Option | Why not |
+|---|---|
+| Sweep whenever the leader can't ship | This was the first rule, and it [could spoil a record](bugs/sweep-spoils-a-paused-leaders-snapshot.md). Its argument said that only a swap can fence W, and overlooked that Raft can. |
+| Sweep only when fenced | A vault that 0.6.0 has filled would never serve again. |
+| A ticket: W writes an empty file first and needs it in its last listing, and L deletes it before its own | It would need no other node. But with three stores a deleted file can come back from the one that missed the deletion, and 0.6.0 wrote no tickets. |
+| W never names a snapshot that has stood still for long | It rests on clocks, and ends the resuming of uploads after an outage. |
+| L holds the part that it deletes, and puts it back if the snapshot has been finished | L may die in between. |
+| A spare file, which L deletes to make room for one swap | Another group may take the room, and a full vault of 0.6.0 has no such file. |
+
+A second reader killed one leader in mid-upload and paused another for 14 seconds. Their parts were deleted, and [the restores](reusing-parts.md#why-trimming-is-still-safe) lost nothing.
 
 ## The answers of an attach
 
