@@ -30,6 +30,8 @@ type memoryFiles struct {
 	// refuses, if set, is asked about each write of so many bytes.
 	refuses  func(name string, sizeBytes int) bool
 	putBytes int
+	// beforeDelete, if set, stands for a pause of the caller.
+	beforeDelete func()
 }
 
 func (f *memoryFiles) fails() bool {
@@ -76,6 +78,9 @@ func (f *memoryFiles) Put(name string, data []byte) error {
 }
 
 func (f *memoryFiles) Delete(name string) error {
+	if f.beforeDelete != nil {
+		f.beforeDelete()
+	}
 	return f.write(func() error { delete(f.content, name); return nil })
 }
 

@@ -821,7 +821,9 @@ type Progress struct {
 	// Unset until the group is known to have a record.
 	Noted *Note `protobuf:"bytes,3,opt,name=noted,proto3" json:"noted,omitempty"`
 	// The fence of the last note, if it had one.
-	Fence         string `protobuf:"bytes,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence string `protobuf:"bytes,4,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The index of the last entry that changed the group's members. Releases up to 0.6.0 don't advance it.
+	Regrouped     uint64 `protobuf:"varint,5,opt,name=regrouped,proto3" json:"regrouped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -882,6 +884,13 @@ func (x *Progress) GetFence() string {
 		return x.Fence
 	}
 	return ""
+}
+
+func (x *Progress) GetRegrouped() uint64 {
+	if x != nil {
+		return x.Regrouped
+	}
+	return 0
 }
 
 var File_internal_shipping_shipping_proto protoreflect.FileDescriptor
@@ -949,12 +958,13 @@ const file_internal_shipping_shipping_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12-\n" +
 	"\x04head\x18\x02 \x01(\v2\x19.ration.shipping.PositionR\x04head\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\tR\x05fence\x12\x16\n" +
-	"\x06extent\x18\x04 \x01(\x04R\x06extent\"\x98\x01\n" +
+	"\x06extent\x18\x04 \x01(\x04R\x06extent\"\xb6\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.ration.shipping.PositionR\aapplied\x12+\n" +
 	"\x05noted\x18\x03 \x01(\v2\x15.ration.shipping.NoteR\x05noted\x12\x14\n" +
-	"\x05fence\x18\x04 \x01(\tR\x05fence*e\n" +
+	"\x05fence\x18\x04 \x01(\tR\x05fence\x12\x1c\n" +
+	"\tregrouped\x18\x05 \x01(\x04R\tregrouped*e\n" +
 	"\x05Stage\x12\x11\n" +
 	"\rSTAGE_RUNNING\x10\x00\x12\x11\n" +
 	"\rSTAGE_ORDERED\x10\x01\x12\x11\n" +

@@ -70,7 +70,7 @@ func (l *leader) giveUpIfStuck() {
 		return
 	}
 	l.endSending()
-	l.isSwept, l.uploadFault = false, ""
+	l.givenUp, l.isSwept, l.uploadFault = append(l.givenUp, l.Group.stemOf(s.snapshot)), false, ""
 }
 
 func (l *leader) endSending() {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -97,9 +98,24 @@ func TestAVaultThatAbandonedSnapshotsHaveFilledServesAgain(t *testing.T) {
 	if count := m.files.snapshotCount(); count != 4 {
 		t.Fatalf("there are %d snapshots", count)
 	}
+	m.shipper.Unrivalled()
 	if m.runFor(time.Minute).expectAllShipped(); m.files.snapshotCount() != 1 {
 		t.Errorf("%d snapshots are left", m.files.snapshotCount())
 	}
+}
+
+func TestALeaderSweepsWhatItHasGivenUpThoughItMayHaveRivals(t *testing.T) {
+	m := startOld(t).runFor(time.Minute)
+	m.log()
+	m.runFor(time.Second)
+	m = m.copy()
+	m.files.limitTo(m.files.sizeBytes() * 3 / 2)
+	m.isBesideOld, m.now = true, m.now.Add(maxSnapshotAge)
+	m.runFor(5 * time.Second).log()
+	if m.runFor(time.Second); m.status.LagEntries == 0 {
+		t.Fatal("the vault is not full")
+	}
+	m.runFor(time.Minute).expectAllShipped()
 }
 
 func TestASnapshotThatDoesNotFitMakesWayForTheRecord(t *testing.T) {
@@ -113,22 +129,22 @@ func TestASnapshotThatDoesNotFitMakesWayForTheRecord(t *testing.T) {
 	m.runFor(time.Minute).expectAllShipped()
 }
 
+// Only a copy of the whole group can mistake a leader that still runs for deposed.
 func TestALeaderThatWakesNeverNamesASnapshotThatWasSwept(t *testing.T) {
-	paused := startOld(t)
-	for range 3 {
-		paused.turn()
-		for len(paused.pending) > 0 {
-			paused.runOne()
-		}
-	}
-	begun := paused.files.namesIn("state/")
-	paused.files.refuses = func(string, int) bool { return true }
-	paused.copy().runFor(time.Minute)
-	if left := paused.files.namesIn("state/"); len(begun) == 0 || len(left) > 0 {
-		t.Fatalf("%d of %d parts are left", len(left), len(begun))
+	paused := pauseInSnapshot(t)
+	paused.successor().runFor(time.Minute)
+	if left := paused.files.namesIn("state/"); len(left) > 0 {
+		t.Fatalf("%d parts are left", len(left))
 	}
 	paused.files.refuses = nil
 	paused.runFor(time.Minute).expectAllShipped()
+}
+
+// successor is a copy that every voter has followed.
+func (m *member) successor() *member {
+	next := m.copy()
+	next.shipper.Unrivalled()
+	return next
 }
 
 func TestAFinishedSnapshotIsNeverSwept(t *testing.T) {
@@ -136,7 +152,7 @@ func TestAFinishedSnapshotIsNeverSwept(t *testing.T) {
 	paused.files.refuses = func(name string, _ int) bool { return strings.HasSuffix(name, "record") }
 	finished := paused.runFor(5 * time.Second).files.namesIn("state/")
 	paused.files.refuses = func(string, int) bool { return true }
-	if paused.copy().runFor(time.Minute); !slices.Equal(finished, paused.files.namesIn("state/")) {
+	if paused.successor().runFor(time.Minute); !slices.Equal(finished, paused.files.namesIn("state/")) {
 		t.Error("a snapshot whose record may be on its way has lost parts")
 	}
 }
@@ -202,5 +218,41 @@ func TestALeaderThatCanShipSweepsOnlyOnceItHasFencedTheOthers(t *testing.T) {
 	}
 	if m.log(); m.runFor(time.Minute).files.snapshotCount() != 1 {
 		t.Error("its parts are still there")
+	}
+}
+
+// pauseInSnapshot returns a first leader that has sent some parts to a vault which now takes no write.
+func pauseInSnapshot(t *testing.T) *member {
+	m := startOld(t)
+	for range 3 {
+		for m.turn(); len(m.pending) > 0; {
+			m.runOne()
+		}
+	}
+	if m.files.limitTo(0); m.files.snapshotCount() != 1 {
+		t.Fatal("no snapshot is under way")
+	}
+	return m
+}
+
+func TestASweepThatIsPausedSpoilsNoRecord(t *testing.T) {
+	for _, wasRemoved := range []bool{false, true} {
+		paused := pauseInSnapshot(t)
+		wake := sync.OnceFunc(func() {
+			paused.files.refuses, paused.files.beforeDelete = nil, nil
+			paused.runFor(time.Second)
+		})
+		paused.files.beforeDelete = wake
+		next := paused.copy()
+		if wasRemoved {
+			next.index++
+			next.shipper.Regroup(next.index)
+			next = next.successor()
+		}
+		for end := next.now.Add(time.Minute); paused.shipped == 0 && next.now.Before(end); {
+			next.runFor(time.Millisecond)
+		}
+		wake()
+		paused.expectAllShipped()
 	}
 }

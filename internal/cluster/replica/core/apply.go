@@ -97,6 +97,9 @@ func (r *replica) applyMembership(data []byte) {
 		panic(err) // it was encoded by a leader, and has passed its checksum
 	}
 	r.members = r.raft.ApplyConfChange(change)
+	if machine, isHeir := r.machine.(Heir); isHeir {
+		machine.Regroup(r.applied)
+	}
 	if r.leadership != nil {
 		r.leadership.changeTicks = 0
 	}

@@ -46,6 +46,7 @@ type leadership struct {
 type follower struct {
 	silentTicks int
 	isAway      bool
+	hasFollowed bool    // it has answered a heartbeat in this term
 	fitTicks    int     // for which it has been caught up and fit to lead
 	fitness     fitness // by its own last word
 	lacksVault  bool    // likewise
@@ -67,11 +68,12 @@ func (l *leadership) follower(id uint64) *follower {
 	return l.followers[id]
 }
 
-func (l *leadership) hear(m *pb.Message, fit fitness) {
+func (l *leadership) hear(m *pb.Message, fit fitness, term uint64) {
 	switch m.GetType() {
 	case pb.MsgHeartbeatResp:
 		f := l.follower(m.GetFrom())
 		f.silentTicks, f.gone, f.probe = 0, false, true
+		f.hasFollowed = f.hasFollowed || m.GetTerm() == term
 		f.fitness, f.lacksVault = fit&^withoutVault, fit&withoutVault != 0
 	case pb.MsgAppResp:
 		f := l.follower(m.GetFrom())
@@ -120,6 +122,7 @@ func (r *replica) tickLeadership() {
 		l.isHot, l.proposedBytes = l.proposedBytes >= hotBytes, 0
 	}
 	r.assessFollowers()
+	r.tellIfUnrivalled()
 	l.chain.ticks, l.chain.barredTicks = l.chain.ticks+1, max(0, l.chain.barredTicks-1)
 	r.tickReserves()
 	l.handOverTicks = max(0, l.handOverTicks-1)
@@ -177,6 +180,14 @@ func (r *replica) tickLeadership() {
 		seats = withVault(unstrained(slices.DeleteFunc(seats, isSlow)))
 	}
 	r.handOver(successor(r.id, seats, wanted, false))
+}
+
+func (r *replica) tellIfUnrivalled() {
+	mayLead := func(id uint64) bool { return id != r.id && !r.leadership.follower(id).hasFollowed }
+	machine, isHeir := r.machine.(Heir)
+	if isHeir && r.serving && !slices.ContainsFunc(r.members.Voters, mayLead) && !slices.ContainsFunc(r.members.VotersOutgoing, mayLead) {
+		machine.Unrivalled()
+	}
 }
 
 func (r *replica) assessFollowers() {

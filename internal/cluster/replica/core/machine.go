@@ -51,6 +51,14 @@ type Stayer interface {
 	Stays() bool
 }
 
+// An Heir is a Machine that must know when no earlier leader of its group can act any more.
+type Heir interface {
+	// Unrivalled is called while leading, at each tick once every voter has answered in this term.
+	Unrivalled()
+	// Regroup is given the index of each entry that changes the members, in order with Apply.
+	Regroup(index uint64)
+}
+
 // MachineFactory builds a group's machine from its store. It is called at the
 // start and again after a snapshot, and the earlier machine is then dropped.
 type MachineFactory = func(group GroupID, store kv.Store) Machine

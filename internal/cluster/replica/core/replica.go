@@ -116,7 +116,7 @@ func (r *replica) receive(m *pb.Message, fit fitness) {
 	}
 	r.noteForElection(m)
 	if r.leadership != nil {
-		r.leadership.hear(m, fit)
+		r.leadership.hear(m, fit, r.term)
 	}
 	r.checkHistory(m)
 	r.checkSnapshot(m)

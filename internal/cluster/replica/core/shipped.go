@@ -52,6 +52,10 @@ func (s shipped) Turn(now time.Time) []byte {
 	return s.machine.Turn(now)
 }
 
+func (s shipped) Unrivalled() { s.shipper.Unrivalled() }
+
+func (s shipped) Regroup(index uint64) { s.shipper.Regroup(index) }
+
 func (s shipped) Abstains() bool {
 	machine, mayAbstain := s.machine.(Abstainer)
 	return s.shipper.Abstains() || mayAbstain && machine.Abstains()
