@@ -136,14 +136,14 @@ func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
 		}
 		for charge, err := range shard.Log {
 			if err == nil {
-				_, err = out.Write(appendCharge(out.AvailableBuffer(), "charge", charge))
+				_, err = out.Write(appendCharge(out.AvailableBuffer(), "charge", charge.Exported()))
 			}
 			if err != nil {
 				return err
 			}
 		}
 		for _, hold := range shard.Holds {
-			out.Write(appendCharge(out.AvailableBuffer(), "hold", hold))
+			out.Write(appendCharge(out.AvailableBuffer(), "hold", hold.Exported()))
 		}
 		for _, b := range shard.Blocks {
 			fmt.Fprintf(out, `{"type":"block","day":"%s","cap":"%s","unlocked":"%s","held":"%s","spent":"%s"`, b.Day, b.Cap, b.Unlocked, b.Held, b.AllSpent())

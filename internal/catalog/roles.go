@@ -71,7 +71,7 @@ func (v *draft) setUser(change *catalogpb.SetUser) error {
 	}
 	v.users = slices.Clone(v.users)
 	if onlyRenews := !user.IsLocal() && !change.Admit && slices.Equal(altered.Groups, user.Groups); onlyRenews && v.Allows(Release050) {
-		v.users[user.ID-1] = &altered
+		v.users[user.place()-1] = &altered
 	} else {
 		v.changeAccess(altered, v.datasets)
 	}

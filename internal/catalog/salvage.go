@@ -240,7 +240,7 @@ func (c *healer) repeatRevocation(ctx context.Context, lost *catalogpb.Entry, ke
 func standInName(id uint32, name string) string { return fmt.Sprintf("lost_%d_%.40s", id, name) }
 
 // IsStandIn reports whether the user is a lost one, under another name than their jobs have.
-func (u *User) IsStandIn() bool { return u.Name == standInName(u.ID, "user") }
+func (u *User) IsStandIn() bool { return u.Name == standInName(u.place(), "user") }
 
 // keepNumbers adds those of another history's users and datasets whose numbers are still free.
 // The users have no token, and the datasets no day. A loaded dataset whose number is taken keeps
@@ -254,15 +254,15 @@ func (c *healer) keepNumbers(ctx context.Context, other *View) error {
 				dataset = lost
 			}
 		}
-		switch user := other.User(uint32(len(view.users) + 1)); {
+		switch user := other.userAt(uint32(len(view.users) + 1)); {
 		case user != nil:
-			change := &catalogpb.AddUser{Name: user.Name, Roles: uint32(user.Roles)}
+			change := &catalogpb.AddUser{Name: user.Name, Roles: uint32(user.Roles), Number: user.ID}
 			if view.UserNamed(user.Name) != nil || view.UserWith(user.Identity) != nil {
-				change.Name, change.Roles = standInName(user.ID, "user"), uint32(cmp.Or(user.Roles, Analyst))
+				change.Name, change.Roles = standInName(user.place(), "user"), uint32(cmp.Or(user.Roles, Analyst))
 			} else if !user.IsLocal() {
 				change.Identity = user.Identity.message()
 			}
-			entry.Id, entry.Change = fmt.Appendf(nil, "lost user %d %s", user.ID, change.Name), &catalogpb.Entry_AddUser{AddUser: change}
+			entry.Id, entry.Change = fmt.Appendf(nil, "lost user %d %s", user.place(), change.Name), &catalogpb.Entry_AddUser{AddUser: change}
 		case dataset != nil:
 			declared := *dataset.Schema
 			if view.Dataset(declared.Name) != nil || dataset.IsDeleted() {
@@ -286,12 +286,17 @@ func (c *healer) keepNumbers(ctx context.Context, other *View) error {
 // sharedNumbers compares what two histories have numbered alike, and says what follows.
 func sharedNumbers(view, other *View) (fork *catalogpb.Fork, said string) {
 	fork = new(catalogpb.Fork)
+	var named int
 	for _, lost := range other.users {
-		if user := view.User(lost.ID); user.Name != lost.Name && user.Name != standInName(lost.ID, "user") {
-			fork.SharedUsers = append(fork.SharedUsers, user.ID)
-			if len(fork.SharedUsers) <= mostNamed {
-				said += fmt.Sprintf(". The ledger cannot tell %s from the lost user %s", user.Name, lost.Name)
-			}
+		user, confused := view.userAt(lost.place()), "An audit"
+		if user.Name == lost.Name || user.IsStandIn() {
+			continue
+		}
+		if user.ID == lost.ID {
+			fork.SharedUsers, confused = append(fork.SharedUsers, user.ID), "The ledger"
+		}
+		if named++; named <= mostNamed {
+			said += fmt.Sprintf(". %s cannot tell %s from the lost user %s", confused, user.Name, lost.Name)
 		}
 	}
 	for _, lost := range other.datasets {

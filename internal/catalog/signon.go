@@ -143,7 +143,7 @@ func (v *draft) addProvidersUser(change *catalogpb.AddUser) error {
 		return refuse(CodeUserExists, "there is already a user named %s, or with their identity", user.Name)
 	}
 	user.Roles = v.Provider.rolesOf(user)
-	v.appendUser(user, change.Token)
+	v.appendUser(user, change)
 	v.index(user.Identity.hash(), user) // so that a user of a lost history counts as revoked, and is not added twice
 	return nil
 }

@@ -62,7 +62,7 @@ func (v *draft) changeAccess(altered User, before []*Dataset) {
 		}
 		altered.WithdrawnAt[was.ID] = v.Version
 	}
-	v.users[user.ID-1] = &altered
+	v.users[user.place()-1] = &altered
 	v.Analysts += altered.activeAnalysts() - user.activeAnalysts()
 }
 

@@ -60,7 +60,7 @@ func (r Roles) Names() []string {
 // User is somebody who may call the API. Users are never deleted, because the
 // ledger keeps their spend: a user who leaves has their tokens revoked.
 type User struct {
-	ID     uint32 // counts from 1, and is the user's number in the ledger
+	ID     uint32 // the user's number in the ledger: see numbers.go
 	Name   string
 	Roles  Roles
 	Source OwnSource // empty without the role Source
@@ -196,17 +196,6 @@ func (v *access) IsActiveAnalyst(id uint32) bool {
 
 // Buyer is the user whose jobs buy shared tables. It has no role or token, and is not among Users.
 var Buyer = &User{ID: uint32(budget.Buyer), Name: budget.BuyerName}
-
-// User returns the user with this ID, or nil.
-func (v *access) User(id uint32) *User {
-	if id == Buyer.ID {
-		return Buyer
-	}
-	if id == 0 || int(id) > len(v.users) {
-		return nil
-	}
-	return v.users[id-1]
-}
 
 // UserNamed returns the user with this name, or nil.
 func (v *access) UserNamed(name string) *User { return v.indexed(name) }

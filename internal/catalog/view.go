@@ -217,16 +217,16 @@ func (v *draft) addUser(change *catalogpb.AddUser, release Release) error {
 	if err := v.checkOwnSource(change); err != nil {
 		return err
 	}
-	v.appendUser(&User{Name: change.Name, Roles: roles, Source: OwnSource{Dataset: change.Dataset, Name: change.Source}}, change.Token)
+	v.appendUser(&User{Name: change.Name, Roles: roles, Source: OwnSource{Dataset: change.Dataset, Name: change.Source}}, change)
 	return nil
 }
 
-// appendUser gives a new user the next ID.
-func (v *draft) appendUser(user *User, token *catalogpb.Token) {
-	user.ID = uint32(len(v.users) + 1)
+// appendUser gives a new user the next place.
+func (v *draft) appendUser(user *User, change *catalogpb.AddUser) {
+	user.ID = v.numberFor(user, change.Number)
 	v.users = append(v.users, user)
 	v.index(user.Name, user)
-	if token != nil { // a user of a lost history has none
+	if token := change.Token; token != nil { // a user of a lost history has none
 		user.Tokens = []Token{decodeToken(token)}
 		v.index(user.Tokens[0].hash, user)
 	}
@@ -288,7 +288,7 @@ func (v *draft) setTokens(user *User, tokens []Token, revokedAt uint64) {
 	altered := *user
 	altered.Tokens, altered.RevokedAt = tokens, revokedAt
 	v.users = slices.Clone(v.users)
-	v.users[user.ID-1] = &altered
+	v.users[user.place()-1] = &altered
 	v.Analysts += altered.activeAnalysts() - user.activeAnalysts()
 }
 

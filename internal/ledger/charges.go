@@ -54,10 +54,16 @@ func (c Charge) Claim() budget.Claim {
 	return budget.Claim{Analyst: budget.Analyst(c.Analyst), Days: c.Days, Cost: c.Cost, Sliced: c.Sliced, Wide: c.Wide, Project: c.Project}
 }
 
+// Exported returns the charge as auditors see it.
+func (c Charge) Exported() Charge {
+	c.Analyst = PlaceOf(c.Analyst)
+	return c
+}
+
 // Append encodes the charge: its numbers big-endian in the order of its fields,
 // then Seal and ID, each after a byte of length, and then Project unless that is 0. A sliced charge goes on with its part's cost and
 // version, a byte for OnBase, and its slice after two bytes of length. A wide one goes on with
-// the first day, the last day and the cost of its wide part. The chain hashes these bytes.
+// the first day, the last day and the cost of its wide part. The chain hashes these bytes of the Exported charge.
 func (c Charge) Append(data []byte) []byte {
 	order := binary.BigEndian
 	if c.Sliced.Slice != "" {

@@ -10,7 +10,7 @@ import (
 func Home(days day.Range, shards int) int { return days.Last.Run().Shard(shards) }
 
 // IndexShard returns the shard that lists an analyst's jobs.
-func IndexShard(analyst uint32, shards int) int { return int(analyst % uint32(shards)) }
+func IndexShard(analyst uint32, shards int) int { return int(PlaceOf(analyst) % uint32(shards)) }
 
 // ShardsOf returns, in order, the shards that meter days.
 func ShardsOf(days day.Range, shards int) []int {

@@ -81,8 +81,8 @@ func TestNoUserGetsTheJobsOfOneWhomTheCatalogLost(t *testing.T) {
 	}
 }
 
-// The shard is on other nodes than the catalog's two, so it keeps bob's job under the number that eve gets.
-func TestAUserWithALostUsersNumberIsNotShownTheirJobs(t *testing.T) {
+// The shard is on other nodes than the catalog's two, so it keeps the job of bob, whose place eve gets.
+func TestAUserInALostUsersPlaceHasNeitherTheirJobsNorTheirSpend(t *testing.T) {
 	cluster := clustertest.Start(t, clustertest.Options{Nodes: 5, Replicas: 3})
 	days := loadVisits(t, cluster)
 	request := client.JobRequest{SQL: countSQL, From: days.First, To: days.Last, Rho: "1", Reuse: new(false)}
@@ -102,7 +102,6 @@ func TestAUserWithALostUsersNumberIsNotShownTheirJobs(t *testing.T) {
 	if list, err := eve.Jobs(t.Context(), "", 10); err != nil || len(list.Jobs) != 1 {
 		t.Fatalf("a user who has sent one job has %+v, %v", list.Jobs, err)
 	}
-	wantStatus(eve, "private", http.StatusConflict)
 	_, reading := eve.Job(t.Context(), "private", 0)
 	_, cancelling := eve.Cancel(t.Context(), "private")
 	for _, err := range []error{reading, cancelling} {
@@ -110,9 +109,14 @@ func TestAUserWithALostUsersNumberIsNotShownTheirJobs(t *testing.T) {
 			t.Errorf("another's job gave %v", err)
 		}
 	}
-	if usage, err := cluster.Admin.Usage(t.Context(), "visits", days); err != nil || len(usage.Analysts) != 1 || usage.Analysts[0].Name != "eve or a lost user" {
+	usage, err := cluster.Admin.Usage(t.Context(), "visits", days)
+	if err != nil || len(usage.Analysts) != 1 || usage.Analysts[0].Name != "eve" || usage.Analysts[0].Largest != privacy.One {
 		t.Errorf("the usage is %+v, %v", usage, err)
 	}
+	wantStatus(eve, "private", http.StatusOK)
+	export := filepath.Join(t.TempDir(), "export")
+	cluster.Run("audit", "export", "visits", "--out", export)
+	cluster.VerifyAlone(export)
 }
 
 func TestALostReplacementOfTokensDoesNotUndoALaterRevocation(t *testing.T) {

@@ -1975,6 +1975,8 @@ type AddUser struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Roles uint32                 `protobuf:"varint,2,opt,name=roles,proto3" json:"roles,omitempty"`
 	Token *Token                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	// The ID that a lost history gave the user.
+	Number uint32 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
 	// See catalog.OwnSource.
 	Dataset string `protobuf:"bytes,70,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	Source  string `protobuf:"bytes,71,opt,name=source,proto3" json:"source,omitempty"`
@@ -2034,6 +2036,13 @@ func (x *AddUser) GetToken() *Token {
 		return x.Token
 	}
 	return nil
+}
+
+func (x *AddUser) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
 }
 
 func (x *AddUser) GetDataset() string {
@@ -5333,11 +5342,12 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x11parts_per_million\x18\x02 \x01(\rR\x0fpartsPerMillion\"K\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12.\n" +
-	"\x13expires_unix_millis\x18\x02 \x01(\x03R\x11expiresUnixMillis\"\x84\x02\n" +
+	"\x13expires_unix_millis\x18\x02 \x01(\x03R\x11expiresUnixMillis\"\x9c\x02\n" +
 	"\aAddUser\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05roles\x18\x02 \x01(\rR\x05roles\x12+\n" +
-	"\x05token\x18\x03 \x01(\v2\x15.ration.catalog.TokenR\x05token\x12\x18\n" +
+	"\x05token\x18\x03 \x01(\v2\x15.ration.catalog.TokenR\x05token\x12\x16\n" +
+	"\x06number\x18\x04 \x01(\rR\x06number\x12\x18\n" +
 	"\adataset\x18F \x01(\tR\adataset\x12\x16\n" +
 	"\x06source\x18G \x01(\tR\x06source\x124\n" +
 	"\bidentity\x18Z \x01(\v2\x18.ration.catalog.IdentityR\bidentity\x12:\n" +

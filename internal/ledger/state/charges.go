@@ -45,9 +45,10 @@ func (c *chargeLog) head() *pb.Head {
 }
 
 func (c *chargeLog) append(charge ledger.Charge) {
-	start, page := len(c.tail), c.tailPage()
+	var buffer [256]byte
+	page := c.tailPage()
 	c.tail = charge.Append(c.tail)
-	c.chain = ledger.Chain(c.chain, c.tail[start:])
+	c.chain = ledger.Chain(c.chain, charge.Exported().Append(buffer[:0]))
 	c.length++
 	c.changed = c.tailPage() == page
 	if !c.changed {
