@@ -51,7 +51,13 @@ Up to 0.6.0 nothing was regained then, so a confirmed load was undone though a n
 
 The log still has only ordinary entries. The proposal that carries them needs release 7.
 
-**Still not regained,** and only reported: a path that cuts the buckets or gives up files, since both drop the oldest checkpoint; one that the catalog would refuse, as when it accepts a held load that was lost too;
+**A path that cuts the buckets** can't keep the oldest checkpoint, since both of a dataset's must have the same buckets. It is taken if no job can need that checkpoint: the dataset has only one, no load follows it,
+and no lost load changes a day in the range that is loaded. Every job that is charged before the path then pins rows which the path's end has too, so there is no race with the ledger.
+
+For the other paths with a cut, three ways were weighed. Asking the ledger first leaves a moment in which a job is charged and stranded. Having the kept history make the same cut would draw the noise of its shapes twice.
+Barring jobs until the ledger has none left needs a new kind of entry, and was not built.
+
+**Still not regained,** and only reported: a path that gives up files, or that cuts the buckets and changes an earlier day, as an erasure or a table of patients does; one that the catalog would refuse, as when it accepts a held load that was lost too;
 one of over 16 MiB of entries, or with a file too large for one message; and one with no load, where nothing of a steward's is lost but a schema.
 
 A peer that takes the steps in two messages shows a state between them for a moment. A job that is charged just then may find its files gone, as in any regaining.

@@ -212,7 +212,9 @@ func (c *healer) sequenceOf(lost *lostPath, counted uint64) (*catalogpb.Entry, e
 		return nil, errors.New("the nodes, the vault or the dataset changed meanwhile")
 	}
 	steps, err := lost.stepsAtOnce(c.ctx, view)
-	if err != nil {
+	if errors.Is(err, errOlderRowsInUse) {
+		return nil, err
+	} else if err != nil {
 		c.config.Logger.Warn("a lost load must be made again", "dataset", lost.end.Schema.Name, "reason", err)
 		return nil, nil
 	}
@@ -222,9 +224,13 @@ func (c *healer) sequenceOf(lost *lostPath, counted uint64) (*catalogpb.Entry, e
 // mostSequenceBytes bounds the steps of one proposal.
 const mostSequenceBytes = 16 << 20
 
-// stepsAtOnce returns the report and the rest of a path, as they apply after a view. They keep the view's oldest checkpoint.
+var errOlderRowsInUse = errors.New("a paid job may still need an older checkpoint")
+
+// stepsAtOnce returns the report and the rest of a path, as they apply after a view. They keep the view's oldest
+// checkpoint, unless they cut its buckets: both checkpoints must have the same.
 func (l *lostPath) stepsAtOnce(ctx context.Context, view *View) (steps []*catalogpb.Entry, err error) {
-	start, bytes := view.DatasetByID(l.end.ID).Storage, 0
+	start, bytes := view.DatasetByID(l.end.ID), 0
+	cuts := len(l.end.Storage.Newest.Manifests) != len(start.Storage.Newest.Manifests)
 	for step := signed(ctx, ClusterActor, l.report()); ; {
 		step.Id = []byte(rand.Text())
 		if view, err = view.Apply(step); err != nil {
@@ -233,8 +239,10 @@ func (l *lostPath) stepsAtOnce(ctx context.Context, view *View) (steps []*catalo
 		steps, bytes = append(steps, step), bytes+proto.Size(step)
 		dataset := view.DatasetByID(l.end.ID)
 		switch next := l.stepFrom(dataset); {
-		case dataset.Storage.Losses != start.Losses || len(dataset.Storage.Newest.Manifests) != len(start.Newest.Manifests):
+		case dataset.Storage.Losses != start.Storage.Losses, cuts && !dataset.servesAllJobsOf(start):
 			return nil, errors.New("the lost changes would give up files that a paid job may need")
+		case cuts && start.Storage.Oldest != start.Storage.Newest:
+			return nil, errOlderRowsInUse
 		case bytes > mostSequenceBytes:
 			return nil, errors.New("too many changes were lost")
 		case dataset.rowsState() == l.end.rowsState():
@@ -243,11 +251,18 @@ func (l *lostPath) stepsAtOnce(ctx context.Context, view *View) (steps []*catalo
 			return nil, errors.New("the dataset has changed since")
 		default:
 			step = signed(ctx, next.Actor, repetition(next, dataset, view.Version))
-			if checkpoint := step.GetCheckpoint(); checkpoint != nil {
-				checkpoint.Oldest = start.Oldest.Number
+			if checkpoint := step.GetCheckpoint(); checkpoint != nil && !cuts {
+				checkpoint.Oldest = start.Storage.Oldest.Number
 			}
 		}
 	}
+}
+
+// servesAllJobsOf reports whether a dataset still has the rows of any job that an earlier state's newest checkpoint and loads could serve.
+func (d *Dataset) servesAllJobsOf(earlier *Dataset) bool {
+	then, _ := earlier.Version(earlier.LoadedDays())
+	now, _ := d.Version(earlier.LoadedDays())
+	return now == then && !earlier.LoadedSince(earlier.Storage.Newest.Version)
 }
 
 // repeatSteps reports the regaining, and commits the rest of a lost path.

@@ -11,6 +11,7 @@ import (
 	"ration/internal/bucket"
 	"ration/internal/catalog/catalogpb"
 	"ration/internal/cluster/transport"
+	"ration/internal/day"
 	"ration/internal/schema"
 )
 
@@ -19,6 +20,7 @@ type line struct {
 	t       *testing.T
 	view    *View
 	entries [][]byte
+	day     day.Day // of the next loads
 }
 
 func (l *line) must(err error) {
@@ -59,7 +61,7 @@ func newLine(t *testing.T) *line {
 
 func (l *line) delivery(id uint64, kind bucket.Kind) *catalogpb.Entry {
 	version := l.view.Version
-	return loadEntry("visits", Load{ID: id}, &catalogpb.CommitLoad{
+	return loadEntry("visits", Load{ID: id, Days: day.Range{First: l.day, Last: l.day}}, &catalogpb.CommitLoad{
 		Delivery: encodeDelivery(Delivery{Kind: kind}), Begun: version, History: l.dataset().History(version), Counted: version,
 	})
 }
@@ -116,27 +118,44 @@ func TestALostPathIsFollowedOnlyFromItsOwnStates(t *testing.T) {
 	}
 }
 
-func TestAPathBesideWholeFilesKeepsTheOldestCheckpointOrIsNotTaken(t *testing.T) {
-	for _, cutsBuckets := range []bool{false, true} {
-		lost, kept := newLine(t), newLine(t)
-		lost.load(2, bucket.ReplaceAll)
-		lost.load(3, bucket.Append)
-		if newest := lost.dataset().Storage.Newest; cutsBuckets {
-			next := &Checkpoint{Number: newest.Number + 1, Version: newest.Version, Manifests: make([][32]byte, FirstBuckets)}
-			lost.commit(StorageEntry(lost.dataset(), Storage{Oldest: next, Newest: next}, lost.view.Version))
-		}
-		steps, err := lostPaths(new(View), lost.entries, kept.view.Version)[0].stepsAtOnce(t.Context(), newLine(t).view)
-		if (err != nil) != cutsBuckets {
-			t.Fatalf("got %d steps, and %v", len(steps), err)
-		}
-		oldest := kept.dataset().Storage.Oldest
-		for _, step := range steps {
-			kept.commit(step)
-		}
-		if dataset := kept.dataset(); dataset.Storage.Oldest != oldest || (dataset.rowsState() == lost.dataset().rowsState()) == cutsBuckets {
-			t.Errorf("the dataset has %d loads, and the checkpoints %+v", len(dataset.Loads), dataset.Storage)
-		}
+// regainAtOnce has a history lose some loads of a day, and perhaps a cut. Day 0 was loaded before them.
+func regainAtOnce(t *testing.T, of day.Day, cutsBuckets bool) (keepsOldest bool, _ error) {
+	lost, kept := newLine(t), newLine(t)
+	lost.day = of
+	lost.load(2, bucket.ReplaceAll)
+	lost.load(3, bucket.Append)
+	if newest := lost.dataset().Storage.Newest; cutsBuckets {
+		next := &Checkpoint{Number: newest.Number + 1, Version: newest.Version, Manifests: make([][32]byte, FirstBuckets)}
+		lost.commit(StorageEntry(lost.dataset(), Storage{Oldest: next, Newest: next}, lost.view.Version))
 	}
+	steps, err := lostPaths(new(View), lost.entries, kept.view.Version)[0].stepsAtOnce(t.Context(), newLine(t).view)
+	oldest := kept.dataset().Storage.Oldest
+	for _, step := range steps {
+		kept.commit(step)
+	}
+	if dataset := kept.dataset(); (dataset.rowsState() == lost.dataset().rowsState()) != (err == nil) {
+		t.Errorf("the dataset has %d loads, and the checkpoints %+v, after %v", len(dataset.Loads), dataset.Storage, err)
+	}
+	return kept.dataset().Storage.Oldest == oldest, err
+}
+
+func TestAPathBesideWholeFilesKeepsTheOldestCheckpoint(t *testing.T) {
+	if keepsOldest, err := regainAtOnce(t, 0, false); !keepsOldest || err != nil {
+		t.Errorf("the checkpoint is kept: %v, %v", keepsOldest, err)
+	}
+}
+
+func TestAPathThatCutsBucketsIsTakenIfItChangesNoEarlierDay(t *testing.T) {
+	if keepsOldest, err := regainAtOnce(t, 1, true); keepsOldest || err != nil {
+		t.Errorf("a checkpoint of other buckets is kept: %v, %v", keepsOldest, err)
+	}
+}
+
+func TestKnownAPathThatCutsBucketsAndChangesAnEarlierDayIsNotTaken(t *testing.T) {
+	if _, err := regainAtOnce(t, 0, true); err == nil {
+		t.Fatal("the path is taken: if no paid job can lose its rows, take the bug out of the manual")
+	}
+	t.Skip("KNOWN BUG: such loads must be made again, though a node has their files")
 }
 
 func TestAReclaimNeedsAVaultThatHasAllRows(t *testing.T) {

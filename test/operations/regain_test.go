@@ -10,7 +10,11 @@ import (
 	"time"
 
 	"ration/client"
+	"ration/internal/catalog"
+	"ration/internal/day"
 	"ration/internal/lab/synth"
+	"ration/internal/privacy"
+	"ration/internal/schema"
 	"ration/internal/testing/clustertest"
 )
 
@@ -60,6 +64,37 @@ func TestARollbackOfTheCatalogLosesNoEarlierRow(t *testing.T) {
 }
 
 func TestALostLoadIsRegainedThoughTheOlderFilesAreWhole(t *testing.T) {
+	regainBesideWholeFiles(t, func(cluster *clustertest.Cluster, holder int, days day.Range) (last day.Day) {
+		for seed, of := range []day.Day{days.Last + 1, days.First, days.Last + 2} { // the last may be left unmerged
+			cluster.AwaitMerged(holder)
+			cluster.LoadMore("visits", synth.Spec{From: of, Days: 1, Rows: 5000, Seed: uint64(seed) + 2})
+		}
+		return days.Last + 2
+	})
+}
+
+func TestALostLoadIsRegainedThoughItsBucketsWereCut(t *testing.T) {
+	regainBesideWholeFiles(t, func(cluster *clustertest.Cluster, holder int, days day.Range) (last day.Day) {
+		cluster.LoadMore("visits", synth.Spec{From: days.Last + 1, Days: 1, Rows: 5000, Seed: 2})
+		cluster.AwaitMerged(holder)
+		larger := synth.Schema()
+		larger.Cap, larger.Unlock = privacy.Cap{Rho: privacy.MaxRho}, schema.Immediate
+		stated := schema.Of(larger)
+		stated.Size = schema.Size{Patients: 16_000_000, Rows: 16_000_000}
+		_, err := cluster.Admin.UpdateDataset(t.Context(), stated)
+		must(t, err)
+		clustertest.Await(t, func() error {
+			if now := len(cluster.AwaitMerged(holder)); now < 2*catalog.FirstBuckets {
+				return fmt.Errorf("there are %d manifests", now)
+			}
+			return nil
+		})
+		return days.Last + 1
+	})
+}
+
+// regainBesideWholeFiles loses some loads, whose files only one node keeps, and wants their rows without that node.
+func regainBesideWholeFiles(t *testing.T, load func(cluster *clustertest.Cluster, holder int, days day.Range) (last day.Day)) {
 	cluster := clustertest.Start(t, clustertest.Options{})
 	days := loadVisits(t, cluster)
 	for id := 1; id <= 3; id++ {
@@ -68,14 +103,7 @@ func TestALostLoadIsRegainedThoughTheOlderFilesAreWhole(t *testing.T) {
 	holder := int(cluster.AwaitHealthy().Shards[0].Wanted[2]) // which forkCatalog only stops
 	var want float64
 	forkCatalog(t, cluster, func() {
-		for seed := range uint64(3) { // the second replaces a day from before the fork, and the last may be left unmerged
-			cluster.AwaitMerged(holder)
-			of := days.Last + 1
-			if days.Last = of; seed == 1 {
-				of, days.Last = days.First, of-1
-			}
-			cluster.LoadMore("visits", synth.Spec{From: of, Days: 1, Rows: 5000, Seed: seed + 2})
-		}
+		days.Last = load(cluster, holder, days)
 		var err error
 		want, err = count(t.Context(), cluster.Admin, days)
 		must(t, err)
