@@ -219,6 +219,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [A rollback that is proven afterwards](proven-rollback.md)
 - [A snapshot lists its terms](terms-in-snapshots.md)
 - [What a rollback or a lost record must cost](what-a-rollback-must-cost.md)
+- [A user's number has a tag of their name](users-numbers.md)
 - [A rollback that names deleted files](regaining-loads.md)
 - [Restoring lost days of several tables](restoring-several-tables.md)
 - [Two losses that no node can repair](what-no-node-can-know.md)

@@ -18,6 +18,10 @@ Accounts, limits, jobs and reuse go by the whole number. **A chain hashes only t
 A number whose place has another tag belongs to a lost user. The catalog answers for it with a stand-in who has no role or token.
 When it heals a fork, it adds each lost user whose place is free under their old number.
 
+The first version stopped there, and its test found a new fault. Eve could now use an ID that bob had used, and both verifiers then failed an honest ledger for a job that was charged twice.
+So an export marks a lost user's charges with `lost_user`. The verifiers keep those apart from the successor's, accept the mark only after a reported fork, and list them as not seen.
+The mark can hide no spend: a marked charge still counts against every cap, and matches no receipt. No export of a cluster that never forked has it.
+
 ## Why nothing else changes
 
 - No cap rests on an analyst's number. It only divides a day's spend among accounts.
@@ -27,7 +31,6 @@ When it heals a fork, it adds each lost user whose place is free under their old
 ## What is left
 
 - Two names share a tag once in 16,384 times. The checksum in each job still keeps the jobs apart.
-- An export counts the lost user's charges under the user who has the place. The status says so.
 - A backup from before the upgrade gives out plain places. A lost user who is added again there, before the fork is found, pays again for a retry.
 - A lost project's number is the version that made it, and can still go to another project.
 
@@ -37,5 +40,5 @@ A number now takes five bytes in a message or a job's record, where it took one 
 |---|---|
 | A hash only while a node is away | [Tried](bugs/lost-users-number.md). It breaks the second rule. |
 | Random numbers | They break the second and the third. |
-| A hash of the name alone | It would mend exports too, but every export would have a new format, which no verifier written for 0.6.0 reads. |
+| A hash of the name alone | Every export would have a new format, which no verifier written for 0.6.0 reads. |
 | A shard moves the lost charges to another account | It acts only once the fork is found, and must move holds and waiting jobs too. |

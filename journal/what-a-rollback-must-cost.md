@@ -26,4 +26,4 @@ The only fix is another copy, which is what a vault is. Keeping the record on th
 ## Not forced, and still open
 
 - **Some loads that a rollback lost are not regained while the older files are whole.** [Most now are](regaining-loads.md#when-the-older-files-are-whole-too), in one step of the catalog.
-- **[A new user can bear a lost user's spend](bugs/lost-users-number.md).** Asking the shards before each new user would only narrow that, unless no user can be added while a shard is down.
+- **[A new project can bear a lost project's spend](bugs/lost-users-number.md).** A new user no longer does.

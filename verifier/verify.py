@@ -427,6 +427,7 @@ def running_sums(steps: Counter[int]) -> Counter[int]:
     return +sums
 
 
+LOST_USER = 2**31  # is added to the number of a user whom the catalog has lost, and whose place another has
 LOST_PROJECT = "?"  # stands for one that a lost history of the catalog may have changed
 
 
@@ -659,7 +660,7 @@ class Ledger:
         folds = self.folds = Folds()
         self.committed = Totals(folds)
         self.logged = Totals(folds)  # committed, without what only other evidence shows
-        self.job_count = self.lost_count = self.unseen_home_count = 0
+        self.job_count = self.lost_count = self.unseen_home_count = self.lost_users_count = 0
         # Days whose charges the export admits that it lacks. They count as spent to the cap.
         self.unseen: set[int] = set()
         self.absent: list[int] = []
@@ -1001,6 +1002,7 @@ class Ledger:
             raise ValueError("its mark has the wrong length")
         sliced = read_slice(line["slice"], line["version"], cost) if line.get("slice") is not None else None
         wide = read_wide(line["wide"], cost) if line.get("wide") is not None and not sliced else None
+        is_lost = line.get("lost_user") is True and analyst != BUYER
         on_base, project = line.get("on_base") is True, index(line.get("project", 0))
         if (
             shard.at.length in shard.folds_at and shard.at.length != shard.folded_at
@@ -1024,6 +1026,7 @@ class Ledger:
         if not (
             cost > 0
             and (1 <= analyst <= len(self.users) or analyst == BUYER)
+            and (self.forked_at or not is_lost)
             and days[0] in self.loaded
             and days[-1] in self.loaded
             and home == self.shard_of(days[-1])
@@ -1035,6 +1038,8 @@ class Ledger:
         ):
             self.fail("bad_charge", f"shard {shard.number} cannot have {line}")
             return
+        analyst += LOST_USER * is_lost
+        self.lost_users_count += is_lost and charged
         if analyst == BUYER and len(days) == 1 and answer:
             self.purchases[job_id, days[0]] = answer, cost
         job = self.terms_of(days, cost, sliced, wide)
@@ -1145,6 +1150,8 @@ class Ledger:
             self.fail("missing_charge", f"{self.name_of(*job)} is not charged by all of its shards")
 
     def user_name(self, number: int) -> str:
+        if number > LOST_USER:
+            return f"the lost user in the place of {self.users[number - LOST_USER - 1]}"
         return BUYER_NAME if number == BUYER else self.users[number - 1]
 
     def name_of(self, analyst: int, terms: bytes) -> str:
@@ -1765,6 +1772,11 @@ def list_not_seen(ledger: Ledger, jobs_without: int, has_only_answers: bool) -> 
         yield (
             f"on {ledger.reserved_count} days a write-off may have stopped at projects' reserves, "
             "so only the cap bounds the forgotten jobs"
+        )
+    if ledger.lost_users_count:
+        yield (
+            f"{ledger.lost_users_count} charges are of users whom the catalog has lost, "
+            "so nothing shows who sent them"
         )
     if ledger.unchecked_count:
         yield (

@@ -19,7 +19,7 @@ func ChargedJobs(export io.Reader, each func(name JobName, home int) error) (abs
 			err = users.take(number, text, l)
 		case l.kind == "absent":
 			absent = append(absent, l.other.shard)
-		case l.kind == "charge" && l.charge.Seal != nil && analyst != "":
+		case l.kind == "charge" && l.charge.Seal != nil && analyst != "" && !isLostUser(l.charge.Analyst):
 			err = each(JobName{analyst, l.charge.ID}, int(l.charge.Home))
 		}
 		return err == nil

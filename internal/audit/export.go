@@ -23,6 +23,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -67,7 +68,9 @@ type Export struct {
 	CatalogUnconfirmed bool
 	// HasShare is set if the dataset has a patient share.
 	HasShare bool
-	Shards   []Shard
+	// IsLostUser, if set, reports whether the catalog has lost an analyst, and has given their place to another.
+	IsLostUser func(analyst uint32) bool
+	Shards     []Shard
 }
 
 // Shard is one shard's state at one moment.
@@ -136,14 +139,14 @@ func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
 		}
 		for charge, err := range shard.Log {
 			if err == nil {
-				_, err = out.Write(appendCharge(out.AvailableBuffer(), "charge", charge.Exported()))
+				_, err = out.Write(e.appendCharge(out.AvailableBuffer(), "charge", charge))
 			}
 			if err != nil {
 				return err
 			}
 		}
 		for _, hold := range shard.Holds {
-			out.Write(appendCharge(out.AvailableBuffer(), "hold", hold.Exported()))
+			out.Write(e.appendCharge(out.AvailableBuffer(), "hold", hold))
 		}
 		for _, b := range shard.Blocks {
 			fmt.Fprintf(out, `{"type":"block","day":"%s","cap":"%s","unlocked":"%s","held":"%s","spent":"%s"`, b.Day, b.Cap, b.Unlocked, b.Held, b.AllSpent())
@@ -171,10 +174,13 @@ func endLine(digest []byte, key ed25519.PrivateKey) string {
 // statement is what an export's signature covers. No receipt starts like it.
 func statement(digest []byte) []byte { return fmt.Appendf(nil, "ration audit export %x", digest) }
 
-func appendCharge(line []byte, kind string, c ledger.Charge) []byte {
+func (e *Export) appendCharge(line []byte, kind string, c ledger.Charge) []byte {
 	line = append(append(line, `{"type":"`...), kind...)
 	line = strconv.AppendUint(append(line, `","millis":`...), uint64(c.Millis), 10)
-	line = strconv.AppendUint(append(line, `,"analyst":`...), uint64(c.Analyst), 10)
+	line = strconv.AppendUint(append(line, `,"analyst":`...), uint64(c.Exported().Analyst), 10)
+	if e.IsLostUser != nil && e.IsLostUser(c.Analyst) {
+		line = append(line, `,"lost_user":true`...)
+	}
 	line = c.Days.First.Append(append(line, `,"from":"`...))
 	line = c.Days.Last.Append(append(line, `","to":"`...))
 	line = c.Cost.Append(append(line, `","cost":"`...))
@@ -208,6 +214,11 @@ func readCharge(line canonical.Value) (ledger.Charge, error) {
 	charge := ledger.Charge{
 		Millis: int64(line.Get("millis").Whole(64)), Analyst: uint32(line.Get("analyst").Whole(32)), Days: line.Days(), Cost: line.Get("cost").Rho(),
 		Home: uint32(line.Get("home").Whole(32)), Term: line.Get("term").Whole(64), Sequence: line.Get("sequence").Whole(64),
+	}
+	if isLostUser(charge.Analyst) {
+		return charge, errors.New("its analyst is no user's place")
+	} else if line.Get("lost_user").True() {
+		charge.Analyst = ledger.TaggedAnalyst(charge.Analyst, 0)
 	}
 	if line.Get("slice").Present() {
 		var err error

@@ -170,7 +170,7 @@ func (b *books) charge(id string, release receipt.Release) *receipt.Charge {
 		if mark := ledger.AnswerMark(release.Nonce, release.AnswerSHA256[:]); shard == home && release.Nonce != nil && release.Plan != nil {
 			charge.Mark = mark[:]
 		}
-		b.logs[shard], b.chains[shard] = append(b.logs[shard], charge), ledger.Chain(b.chains[shard], charge.Append(nil))
+		b.logs[shard], b.chains[shard] = append(b.logs[shard], charge), ledger.Chain(b.chains[shard], charge.Exported().Append(nil))
 	}
 	return &receipt.Charge{Chain: slices.Clone(b.chains[home][:]), Charges: uint64(len(b.logs[home])), Shard: home}
 }
@@ -193,7 +193,7 @@ func (b *books) build() *Export {
 	for index, log := range b.logs {
 		var chain [sha256.Size]byte
 		for _, charge := range log {
-			chain = ledger.Chain(chain, charge.Append(nil))
+			chain = ledger.Chain(chain, charge.Exported().Append(nil))
 		}
 		shard := Shard{Settled: uint64(len(log) - b.late[index]), Charges: uint64(len(log)), Chain: chain[:], Holds: b.holds[index], Restores: b.kept[index]}
 		shard.Log = func(yield func(ledger.Charge, error) bool) {

@@ -39,13 +39,19 @@ func newHistory() history {
 	}
 }
 
+// isLostUser is true of the number that readCharge gives to a user whom the catalog has lost. It keeps their jobs apart from their successor's.
+func isLostUser(id uint32) bool { return ledger.PlaceOf(id) != id }
+
 // userName returns the empty text for a user who was never added.
 func (h *history) userName(id uint32) string {
 	if id == buyer {
 		return budget.BuyerName
 	}
-	if id == 0 || int(id) > len(h.names) {
+	switch place := ledger.PlaceOf(id); {
+	case place == 0 || int(place) > len(h.names) || isLostUser(id) && h.projects.forkedAt == 0:
 		return ""
+	case isLostUser(id):
+		return "the lost user in the place of " + h.names[place-1]
 	}
 	return h.names[id-1]
 }

@@ -185,3 +185,24 @@ func TestAWriteOffMustPayForAForgottenPurchaseThatWasBoughtAgain(t *testing.T) {
 		verifyBoth(t, evidence{export: b.export(), answers: b.answers, key: publicOf(key)}, codes...)
 	}
 }
+
+func TestALostUsersJobIsNotTheirSuccessors(t *testing.T) {
+	b := newBooks(t, epsilonCap(t))
+	b.answer("job", loaded, privacy.Ask{Rho: "0.1"})
+	answers, lost := b.answers, ledger.TaggedAnalyst(b.analyst.id, 7)
+	b.analyst.id = lost
+	b.answer("job", loaded, privacy.Ask{Rho: "0.1"})
+	marked := func() evidence {
+		var text strings.Builder
+		export := b.build()
+		export.IsLostUser = func(analyst uint32) bool { return analyst == lost }
+		must(t, export.Write(&text, b.key))
+		return evidence{export: text.String(), answers: answers}
+	}
+	verifyBoth(t, marked(), CodeBadCharge) // nothing was reported lost
+	b.changes = append(b.changes, apitypes.Change{Version: uint64(len(b.changes) + 1), Kind: "report_loss", FoldsAll: true})
+	verifyBoth(t, evidence{export: b.export(), answers: answers}, CodeDoubleCharge)
+	if gaps := verifyBoth(t, marked()).NotSeen; !strings.Contains(strings.Join(gaps, " "), "whom the catalog has lost") {
+		t.Errorf("not seen: %q", gaps)
+	}
+}

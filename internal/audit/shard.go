@@ -32,7 +32,7 @@ func (v *verifier) openShard(head mark, settled uint64) {
 func (v *verifier) charge(charge ledger.Charge) {
 	s := v.shard
 	v.passRestore()
-	s.encoded = charge.Append(s.encoded[:0])
+	s.encoded = charge.Exported().Append(s.encoded[:0])
 	s.at = mark{s.at.length + 1, ledger.Chain(s.at.chain, s.encoded)}
 	v.report.Charges++
 	if v.earlier != nil && !v.lostEarlierHead(s.index) {
@@ -43,6 +43,9 @@ func (v *verifier) charge(charge ledger.Charge) {
 	if fault := v.faultOf(charge, int(charge.Home) == s.index); fault != "" {
 		v.fail(CodeBadCharge, "charge %d of shard %d %s", s.at.length, s.index, fault)
 		return
+	}
+	if isLostUser(charge.Analyst) {
+		v.unseen.ofLostUsers++
 	}
 	v.count(charge, s.spent)
 	job := terms{days: charge.Days, cost: charge.Cost, wide: charge.Wide}

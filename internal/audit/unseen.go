@@ -17,6 +17,8 @@ type unseen struct {
 	catalogUnconfirmed    bool
 	unpriced              int // answers that name a forgotten purchase
 	reservedDays          int // whose write-offs may have stopped at projects' reserves, short of the forgotten jobs
+	// ofLostUsers counts the charges of users whom the catalog has lost.
+	ofLostUsers int
 	// Of the jobs whose home is absent: what the answers cost, and what the other shards show.
 	released, shown totals
 	// The same jobs' costs on the base: of the answers, and of what the other shards have charged.
@@ -127,6 +129,9 @@ func (v *verifier) listNotSeen(options Options) {
 	}
 	if v.unseen.reservedDays > 0 {
 		note("on %d days a write-off may have stopped at projects' reserves, so only the cap bounds the forgotten jobs", v.unseen.reservedDays)
+	}
+	if v.unseen.ofLostUsers > 0 {
+		note("%d charges are of users whom the catalog has lost, so nothing shows who sent them", v.unseen.ofLostUsers)
 	}
 	if v.projects.unchecked > 0 {
 		note("%d charges are of projects that a lost history of the catalog may have changed, so nothing shows that they kept to their terms", v.projects.unchecked)

@@ -45,3 +45,9 @@ func (v *access) User(id uint32) *User {
 	}
 	return user
 }
+
+// IsLostUser reports whether an ID is that of a user of a history that is known to be lost, whose place another user has.
+func (v *View) IsLostUser(id uint32) bool {
+	user := v.userAt(ledger.PlaceOf(id))
+	return v.Forks.Healed > 0 && user != nil && user.ID != id
+}

@@ -38,3 +38,15 @@ func TestALostUserKeepsTheirNumberAcrossTheUpgrade(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownTwoHistoriesGiveOneNumberToTwoProjects(t *testing.T) {
+	numberOf := func(name string) uint64 {
+		l := newLine(t)
+		l.commit(projectEntry(&catalogpb.ChangeProject{Name: name, Dataset: "visits", Cost: 1, Approval: "board", EndsUnixMillis: 1 << 40}))
+		return l.view.LiveProjects(1)[0].ID
+	}
+	if numberOf("lost") != numberOf("kept") {
+		t.Fatal("the bug has gone, so take it out of the manual")
+	}
+	t.Skip("KNOWN BUG: a project that is created after an unnoticed rollback can bear a lost project's spend")
+}

@@ -286,17 +286,12 @@ func (c *healer) keepNumbers(ctx context.Context, other *View) error {
 // sharedNumbers compares what two histories have numbered alike, and says what follows.
 func sharedNumbers(view, other *View) (fork *catalogpb.Fork, said string) {
 	fork = new(catalogpb.Fork)
-	var named int
 	for _, lost := range other.users {
-		user, confused := view.userAt(lost.place()), "An audit"
-		if user.Name == lost.Name || user.IsStandIn() {
-			continue
-		}
-		if user.ID == lost.ID {
-			fork.SharedUsers, confused = append(fork.SharedUsers, user.ID), "The ledger"
-		}
-		if named++; named <= mostNamed {
-			said += fmt.Sprintf(". %s cannot tell %s from the lost user %s", confused, user.Name, lost.Name)
+		if user := view.User(lost.ID); user.Name != lost.Name && !user.IsStandIn() {
+			fork.SharedUsers = append(fork.SharedUsers, user.ID)
+			if len(fork.SharedUsers) <= mostNamed {
+				said += fmt.Sprintf(". The ledger cannot tell %s from the lost user %s", user.Name, lost.Name)
+			}
 		}
 	}
 	for _, lost := range other.datasets {

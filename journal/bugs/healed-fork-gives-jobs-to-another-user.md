@@ -9,6 +9,6 @@
 On a shard that was not rolled back, such a user still had the lost one's jobs from the moment that she was added. So a job now has a checksum of its analyst's name, at 6 bytes each.
 Under another name it is unknown and unlisted, and its ID is taken. A lost user who is added again under a stand-in name is exempt, as nobody shares that number.
 
-**Still open:** she bears his spend, in the usage, in her limit and in an export, and an answer that he bought under `--reuse own` is free to her. Random numbers would close that, but the audit's format, both verifiers and the choice of an analyst's index rest on users being counted in order. Closing her account would punish every such user, though most lost users have no job. The report names her.
+She still bore his spend, until [numbers got tags](lost-users-number.md).
 
-**Test.** `TestNoUserGetsTheJobsOfOneWhomTheCatalogLost` and `TestAUserWithALostUsersNumberIsNotShownTheirJobs`, and for the open part `test/known/cases/lost-users-number.py`, which is expected to fail. A shard's recovery now waits for the catalog's, or for a minute without its majority.
+**Test.** `TestNoUserGetsTheJobsOfOneWhomTheCatalogLost` and `TestAUserInALostUsersPlaceHasNeitherTheirJobsNorTheirSpend`. A shard's recovery now waits for the catalog's, or for a minute without its majority.

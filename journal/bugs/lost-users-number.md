@@ -1,4 +1,4 @@
-# A new user bears a lost user's spend (open)
+# A new user bears a lost user's spend
 
 **Found by** a trial of the operator's tools, as the rest of [a larger bug](healed-fork-gives-jobs-to-another-user.md).
 
@@ -16,8 +16,8 @@ If that user gets the place, eve bears bob's spend. If not, bob's retry pays twi
 
 Hashing only while some node has lately been away would mend the case of a single restored machine. It was weighed again for 0.7.0, and not built: a busy node seems down for a moment, so healthy clusters would get the new format of exports at random.
 
-A new project likewise bears the spend of a lost one with its number. On three nodes, the cap held and both verifiers passed.
+**Fix.** [A number keeps the place, and gains a tag of the name](../users-numbers.md). The argument above overlooked that only the chains need the bare place.
 
-**Left to try.** Have a shard move a shared number's lost charges to an account of their own, since each job has a checksum of its analyst's name. That mends limits and usage once the fork is found, but not exports. Or hash every new user's name. That would give nearly every export a new format, and add four bytes to each record and message of a job. A user whom 0.4.0 had numbered would still get another number when added again.
+**Still open.** A new project likewise bears the spend of a lost one with its number. On three nodes, the cap held and both verifiers passed. A project's ID is the version that made it, and the verifiers compare it with other versions, so it has no room for a tag.
 
-**Test.** `test/known/cases/lost-users-number.py`, which is expected to fail.
+**Tests.** `test/known/mended/lost-users-number.py`, `TestAUserInALostUsersPlaceHasNeitherTheirJobsNorTheirSpend`, `TestALostUsersJobIsNotTheirSuccessors`, and `TestKnownTwoHistoriesGiveOneNumberToTwoProjects` for what is open.

@@ -102,12 +102,9 @@ func TestAUserInALostUsersPlaceHasNeitherTheirJobsNorTheirSpend(t *testing.T) {
 	if list, err := eve.Jobs(t.Context(), "", 10); err != nil || len(list.Jobs) != 1 {
 		t.Fatalf("a user who has sent one job has %+v, %v", list.Jobs, err)
 	}
-	_, reading := eve.Job(t.Context(), "private", 0)
-	_, cancelling := eve.Cancel(t.Context(), "private")
-	for _, err := range []error{reading, cancelling} {
-		if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Status != http.StatusNotFound {
-			t.Errorf("another's job gave %v", err)
-		}
+	_, err := eve.Job(t.Context(), "private", 0)
+	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Status != http.StatusNotFound {
+		t.Errorf("another's job gave %v", err)
 	}
 	usage, err := cluster.Admin.Usage(t.Context(), "visits", days)
 	if err != nil || len(usage.Analysts) != 1 || usage.Analysts[0].Name != "eve" || usage.Analysts[0].Largest != privacy.One {
@@ -116,7 +113,9 @@ func TestAUserInALostUsersPlaceHasNeitherTheirJobsNorTheirSpend(t *testing.T) {
 	wantStatus(eve, "private", http.StatusOK)
 	export := filepath.Join(t.TempDir(), "export")
 	cluster.Run("audit", "export", "visits", "--out", export)
-	cluster.VerifyAlone(export)
+	if report := cluster.VerifyAlone(export); !strings.Contains(report, "1 charges are of users whom the catalog has lost") {
+		t.Errorf("the audit says\n%s", report)
+	}
 }
 
 func TestALostReplacementOfTokensDoesNotUndoALaterRevocation(t *testing.T) {

@@ -50,6 +50,7 @@ func (s *Service) Export(ctx context.Context, dataset *catalog.Dataset, partial 
 		return apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset, "the dataset %s was deleted during its export", export.Dataset)
 	}
 	export.Changes, export.HasShare = changes, s.catalog.View().DatasetByID(dataset.ID).Schema.Unit.PatientShare > 0
+	export.IsLostUser = view.IsLostUser
 	for index, state := range states {
 		if state.Err != nil {
 			absent := mayLackLoads || hasDaysOn(view, dataset.ID, index)
