@@ -65,4 +65,4 @@ This costs each such command one more write to the vault. While one shard can't 
 ## Projects
 
 A project's lost charge was put back on three nodes with no vault, in four runs: the project was kept, was ended after the rollback, was lost, or had its number taken by another.
-Further jobs then sold exactly the rest of the cap, the retry was answered, and both verifiers passed. A lost fee for lanes was not tried.
+Further jobs then sold exactly the rest of the cap, the retry was answered, and both verifiers passed. [A charge that is put back after the fee for lanes](bugs/recovered-charge-pays-no-fee.md) now pays that too.

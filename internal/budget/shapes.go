@@ -45,8 +45,18 @@ func (t *blockTable) Fees(first day.Day, partsPerMillion uint32) iter.Seq[Fee] {
 func (t *blockTable) PayFees(first day.Day, partsPerMillion uint32) {
 	for fee := range t.Fees(first, partsPerMillion) {
 		r := t.runs[t.position(fee.Day.Run())]
-		i := fee.Day - r.day(0)
-		paid := min(fee.Amount, t.cap-r.used[i])
-		r.used[i], r.writtenOff[i], r.changed = r.used[i]+paid, r.writtenOff[i]+paid, true
+		t.writeOffFee(r, int(fee.Day-r.day(0)), fee.Amount)
 	}
+}
+
+// PayFeeOn writes off the fee on a claim that PayFees may not have counted. It rounds down, so that a day's fees never pass FeeOn.
+func (t *blockTable) PayFeeOn(claim Claim, partsPerMillion uint32) {
+	for r, i := range t.everyDay(claim.Charged()) {
+		t.writeOffFee(r, i, scale(claim.CostOn(r.day(i)), int64(partsPerMillion), million))
+	}
+}
+
+func (t *blockTable) writeOffFee(r *run, i int, fee privacy.Rho) {
+	paid := min(fee, t.cap-r.used[i])
+	r.used[i], r.writtenOff[i], r.changed = r.used[i]+paid, r.writtenOff[i]+paid, true
 }

@@ -73,7 +73,9 @@ func (s *Shard) configure(configure *pb.Configure) {
 		if d.book.Settings().GetPatientPercent() > 0 && (!hadShare || len(change.Changes) > 0) {
 			d.prepareNeighbours()
 		}
-		d.payForShapes(change.ShapesPayment)
+		if d.payForShapes(change.ShapesPayment); configure.Release >= releaseOf070 {
+			d.shapesFee = change.ShapesPayment.GetPartsPerMillion()
+		}
 		d.book.Projects().Follow(change.Projects, s.catalogVersion)
 	}
 	for _, revocation := range configure.Revocations {

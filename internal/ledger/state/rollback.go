@@ -156,6 +156,9 @@ func (s *Shard) recoverCharge(dataset uint32, charge ledger.Charge, record *pb.R
 	if !d.book.ForceCharge(claim.Budget()) {
 		return false
 	}
+	if d.shapesFee > 0 { // the charge may have left no room for shapes
+		d.book.PayFeeOn(claim.Budget(), d.shapesFee)
+	}
 	charge.OnBase = charge.Sliced.Slice != ""
 	d.charges.append(charge)
 	if atHome {

@@ -6,7 +6,9 @@ import (
 	"ration/internal/budget"
 	"ration/internal/day"
 	"ration/internal/kv"
+	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
+	"ration/internal/privacy"
 )
 
 // Wide charges go on filling a retired day. So one whose rows were counted for shapes must pay, however late its shard hears of that.
@@ -28,6 +30,24 @@ func TestADayThatWasRetiredAfterThePaymentPays(t *testing.T) {
 	for _, block := range s.Dataset(1).book.Blocks(days) {
 		if hasPaid := block.WrittenOff > 0; hasPaid != (block.Day > 0) {
 			t.Errorf("day %d has written off %d", block.Day, block.WrittenOff)
+		}
+	}
+}
+
+func TestAChargeThatIsRecoveredAfterThePaymentPaysItsFee(t *testing.T) {
+	for release, want := range map[uint32]privacy.Rho{6: 0, 7: 100} {
+		s, days := Open(0, 1, kv.Memory{}, func([]byte) {}), day.Range{}
+		s.format = FormatV5
+		s.configure(&pb.Configure{Release: release, Datasets: []*pb.DatasetChange{{
+			Id: 1, Cap: 10_000, Changes: []*pb.DayChange{{Version: 1}}, ShapesPayment: &pb.ShapesPayment{Version: 3, PartsPerMillion: 20_000},
+		}}})
+		s.Savepoint()
+		s = Open(0, 1, s.store, func([]byte) {})
+		if !s.recoverCharge(1, ledger.Charge{Analyst: 1, Days: days, Cost: 5000}, nil) {
+			t.Fatal("the charge was not recovered")
+		}
+		if block := s.Dataset(1).book.Blocks(days)[0]; block.WrittenOff != want {
+			t.Errorf("under release %d the day has written off %d", release, block.WrittenOff)
 		}
 	}
 }

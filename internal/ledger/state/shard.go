@@ -57,6 +57,7 @@ type Dataset struct {
 	isClosed        bool          // as in a DatasetChange
 	forfeits        []*pb.Forfeit // likewise
 	shapesPaid      uint64        // as in the DatasetHeader
+	shapesFee       uint32        // likewise
 	restores        []uint64      // as in the DatasetHeader
 	exactRestores   []uint32
 	loads           loadVersions
@@ -121,6 +122,7 @@ func Open(index, shards int, store kv.Store, random func([]byte)) *Shard {
 		d := s.addDataset(stored.Id, stored.Cap, stored.Head)
 		d.steppedMillis, d.settingsVersion, d.loads = stored.SteppedMillis, stored.SettingsVersion, openLoads(store, stored.Id)
 		d.isClosed, d.forfeits, d.shapesPaid, d.erasures = stored.Closed, stored.Forfeits, stored.ShapesPaid, stored.Erasures
+		d.shapesFee = stored.ShapesFee
 		d.restores, d.exactRestores = stored.Restores, stored.ExactRestores
 		for _, use := range stored.SharedUses {
 			d.sharedUses[use.Key] = use.Jobs
@@ -189,7 +191,7 @@ func (s *Shard) Savepoint() {
 		header.Datasets = append(header.Datasets, &pb.DatasetHeader{
 			Id: id, Cap: int64(d.book.Cap()), Head: d.charges.head(),
 			SteppedMillis: d.steppedMillis, SettingsVersion: d.settingsVersion, Restores: d.restores, ExactRestores: d.exactRestores, SharedUses: d.SharedUses(), Closed: d.isClosed,
-			Forfeits: d.forfeits, ShapesPaid: d.shapesPaid, Erasures: d.erasures,
+			Forfeits: d.forfeits, ShapesPaid: d.shapesPaid, ShapesFee: d.shapesFee, Erasures: d.erasures,
 		})
 	}
 	s.outcomes.savepoint()

@@ -2555,7 +2555,9 @@ type DatasetHeader struct {
 	Closed        bool         `protobuf:"varint,70,opt,name=closed,proto3" json:"closed,omitempty"`
 	Forfeits      []*Forfeit   `protobuf:"bytes,71,rep,name=forfeits,proto3" json:"forfeits,omitempty"`
 	// The version of the ShapesPayment that was made, or 0.
-	ShapesPaid    uint64    `protobuf:"varint,90,opt,name=shapes_paid,json=shapesPaid,proto3" json:"shapes_paid,omitempty"`
+	ShapesPaid uint64 `protobuf:"varint,90,opt,name=shapes_paid,json=shapesPaid,proto3" json:"shapes_paid,omitempty"`
+	// Its parts per million, under release 7. A charge that is recovered later pays them too.
+	ShapesFee     uint32    `protobuf:"varint,91,opt,name=shapes_fee,json=shapesFee,proto3" json:"shapes_fee,omitempty"`
 	Erasures      *Erasures `protobuf:"bytes,170,opt,name=erasures,proto3" json:"erasures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2664,6 +2666,13 @@ func (x *DatasetHeader) GetForfeits() []*Forfeit {
 func (x *DatasetHeader) GetShapesPaid() uint64 {
 	if x != nil {
 		return x.ShapesPaid
+	}
+	return 0
+}
+
+func (x *DatasetHeader) GetShapesFee() uint32 {
+	if x != nil {
+		return x.ShapesFee
 	}
 	return 0
 }
@@ -5272,7 +5281,7 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\bcrowding\x18U \x01(\x0e2\x17.ration.budget.CrowdingR\bcrowding\"=\n" +
 	"\tYoungJobs\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\fR\arecords\x12\x16\n" +
-	"\x06places\x18\x02 \x03(\x04R\x06places\"\xcd\x03\n" +
+	"\x06places\x18\x02 \x03(\x04R\x06places\"\xec\x03\n" +
 	"\rDatasetHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03cap\x18\x02 \x01(\x03R\x03cap\x12'\n" +
@@ -5286,7 +5295,9 @@ const file_internal_ledger_internal_pb_state_proto_rawDesc = "" +
 	"\x06closed\x18F \x01(\bR\x06closed\x122\n" +
 	"\bforfeits\x18G \x03(\v2\x16.ration.ledger.ForfeitR\bforfeits\x12\x1f\n" +
 	"\vshapes_paid\x18Z \x01(\x04R\n" +
-	"shapesPaid\x124\n" +
+	"shapesPaid\x12\x1d\n" +
+	"\n" +
+	"shapes_fee\x18[ \x01(\rR\tshapesFee\x124\n" +
 	"\berasures\x18\xaa\x01 \x01(\v2\x17.ration.ledger.ErasuresR\berasures\"\x95\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1d\n" +

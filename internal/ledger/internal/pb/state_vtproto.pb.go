@@ -2272,6 +2272,13 @@ func (m *DatasetHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.ShapesFee != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShapesFee))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.ShapesPaid != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShapesPaid))
 		i--
@@ -5720,6 +5727,9 @@ func (m *DatasetHeader) SizeVT() (n int) {
 	}
 	if m.ShapesPaid != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShapesPaid))
+	}
+	if m.ShapesFee != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShapesFee))
 	}
 	if m.Erasures != nil {
 		l = m.Erasures.SizeVT()
@@ -13074,6 +13084,25 @@ func (m *DatasetHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShapesPaid |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShapesFee", wireType)
+			}
+			m.ShapesFee = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShapesFee |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
