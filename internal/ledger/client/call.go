@@ -54,6 +54,8 @@ type shardCalls struct {
 	heardAt atomic.Int64
 	// backlog is that of this node's replica, while it leads.
 	backlog atomic.Pointer[ledger.Backlog]
+	// savedAhead is the number up to which unvaulted jobs have been saved behind one that could not be.
+	savedAhead atomic.Uint64
 
 	mutex sync.Mutex
 	calls map[uint64]*call

@@ -34,19 +34,47 @@ func (c *Client) DrainUnvaulted(ctx context.Context, save func([]*Draw) error) (
 // drainUnvaulted stops after some number of jobs, so that a queue which keeps growing leaves other shards a turn.
 func (c *Client) drainUnvaulted(ctx context.Context, shard, jobs int, save func([]*Draw) error) error {
 	for saved := uint64(0); ; {
-		reply, err := c.caller.wait(ctx, c.caller.begin(shard, required, &pb.Request{Kind: &pb.Request_Vaulted{Vaulted: saved}}), 0)
-		if err != nil || len(reply.Unvaulted) == 0 || jobs <= 0 {
+		draws, next, err := c.askUnvaulted(ctx, shard, &pb.Request{Kind: &pb.Request_Vaulted{Vaulted: saved}})
+		if err != nil || len(draws) == 0 || jobs <= 0 {
 			return err
 		}
-		draws := make([]*Draw, len(reply.Unvaulted))
-		for i, encoded := range reply.Unvaulted {
-			record := pb.Decode[pb.Record](encoded)
-			draws[i] = drawOf(record)
-			draws[i].Stored = storedIn(record.Draw)
-		}
-		if err := save(draws); err != nil {
+		if err := save(draws); isTooLarge(err) && c.host.View().Allows(catalog.Release070) {
+			return errors.Join(err, c.saveAhead(ctx, shard, next, jobs, save))
+		} else if err != nil {
 			return err
 		}
-		saved, jobs = reply.Next, jobs-len(draws)
+		saved, jobs = next, jobs-len(draws)
+		c.caller.shards[shard].savedAhead.Store(0)
 	}
+}
+
+// saveAhead saves the jobs behind an answer that this node can't compute again. They stay in the queue, which forgets only its first jobs.
+func (c *Client) saveAhead(ctx context.Context, shard int, first uint64, jobs int, save func([]*Draw) error) error {
+	for saved := &c.caller.shards[shard].savedAhead; jobs > 0; {
+		draws, next, err := c.askUnvaulted(ctx, shard, &pb.Request{Kind: &pb.Request_UnvaultedFrom{UnvaultedFrom: max(first, saved.Load())}})
+		if err != nil || len(draws) == 0 {
+			return err
+		}
+		if err := save(draws); err != nil && !isTooLarge(err) {
+			return err
+		}
+		jobs -= len(draws)
+		saved.Store(next)
+	}
+	return nil
+}
+
+func isTooLarge(err error) bool { return errors.As(err, new(TooLargeError)) }
+
+func (c *Client) askUnvaulted(ctx context.Context, shard int, request *pb.Request) (draws []*Draw, next uint64, _ error) {
+	reply, err := c.caller.wait(ctx, c.caller.begin(shard, required, request), 0)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, encoded := range reply.Unvaulted {
+		record := pb.Decode[pb.Record](encoded)
+		draw := drawOf(record)
+		draw.Stored, draws = storedIn(record.Draw), append(draws, draw)
+	}
+	return draws, reply.Next, nil
 }

@@ -207,6 +207,8 @@ func (l *leader) handle(from caller, request *pb.Request) {
 		l.numberComputation(from, request.NumberComputation)
 	case *pb.Request_Vaulted:
 		l.noteVaulted(from, request.Vaulted)
+	case *pb.Request_UnvaultedFrom:
+		l.listUnvaulted(from, request.UnvaultedFrom)
 	case *pb.Request_Find:
 		l.findJob(from, request.Find.Key())
 	case *pb.Request_Page:

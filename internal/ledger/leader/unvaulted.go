@@ -13,8 +13,10 @@ func (l *leader) noteVaulted(from caller, end uint64) {
 		l.reply(from, &pb.Reply{})
 		return
 	}
-	l.propose(&pb.Command{Kind: &pb.Command_Vaulted{Vaulted: end}}, func(state.Result) {
-		records, next := l.Unvaulted(unvaultedPageBytes)
-		l.reply(from, &pb.Reply{Unvaulted: records, Next: next})
-	})
+	l.propose(&pb.Command{Kind: &pb.Command_Vaulted{Vaulted: end}}, func(state.Result) { l.listUnvaulted(from, 0) })
+}
+
+func (l *leader) listUnvaulted(from caller, first uint64) {
+	records, next := l.Unvaulted(first, unvaultedPageBytes)
+	l.reply(from, &pb.Reply{Unvaulted: records, Next: next})
 }

@@ -73,15 +73,16 @@ func (u *unvaultedAnswers) UnvaultedCount() int {
 	return int(u.unvaulted.GetEnd() - u.unvaulted.GetFirst())
 }
 
-// Unvaulted returns the first encoded Records of the queue, up to about some size, and the number after the last.
-func (u *unvaultedAnswers) Unvaulted(roomBytes int) (records [][]byte, end uint64) {
-	for _, record := range u.unvaultedRecords() {
+// Unvaulted returns the queue's encoded Records from a number on, up to about some size, and the number after the last.
+func (u *unvaultedAnswers) Unvaulted(first uint64, roomBytes int) (records [][]byte, end uint64) {
+	first = min(max(first, u.unvaulted.GetFirst()), u.unvaulted.GetEnd())
+	for _, record := range u.store.Range(unvaultedKey(first), unvaultedKey(u.unvaulted.GetEnd())) {
 		records = append(records, slices.Clone(record))
 		if roomBytes -= len(record); roomBytes <= 0 {
 			break
 		}
 	}
-	return records, u.unvaulted.GetFirst() + uint64(len(records))
+	return records, first + uint64(len(records))
 }
 
 // VaultedAnswers passes on each stored answer that a restore could not compute again, in no order. It reads every record.

@@ -28,7 +28,7 @@ func (copied allButFirst) CopyToVault(_ context.Context, keys []answerstore.Key)
 
 func (allButFirst) PutAgain(context.Context, answerstore.Key, []byte) error { return nil }
 
-func TestKnownALostGiantAnswerKeepsLaterOnesOutOfTheVault(t *testing.T) {
+func TestALostGiantAnswerKeepsNoLaterOneOutOfTheVault(t *testing.T) {
 	t.Parallel()
 	const later, paddingBytes = 40, 16 << 10 // more than one page of the queue
 	f := newFixture(t, 1, immediate())
@@ -62,10 +62,19 @@ func TestKnownALostGiantAnswerKeepsLaterOnesOutOfTheVault(t *testing.T) {
 		}
 		return false
 	})
-	if len(copied) == later {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	if len(copied) != later {
+		t.Errorf("behind an answer that the leader has no memory for, the vault gets %d of %d", len(copied), later)
 	}
-	t.Skipf("KNOWN BUG: behind an answer that the leader has no memory for, the vault gets %d of %d", len(copied), later)
+	f.await("the queue to keep every seed", func() bool {
+		var queued int
+		for _, node := range f.nodes {
+			queued = max(queued, node.Ledger.Backlog().Unvaulted)
+		}
+		return queued == len(requests)
+	})
+	if !t.Failed() {
+		t.Skip("KNOWN BUG: the answer itself stays in the queue, and pins its rows")
+	}
 }
 
 func (f *fixture) planned(id string, asked apitypes.JobRequest) *client.Request {

@@ -377,6 +377,7 @@ type Request struct {
 	//	*Request_Abandon
 	//	*Request_NumberComputation
 	//	*Request_Vaulted
+	//	*Request_UnvaultedFrom
 	//	*Request_Check
 	//	*Request_Find
 	//	*Request_Page
@@ -596,6 +597,15 @@ func (x *Request) GetVaulted() uint64 {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_Vaulted); ok {
 			return x.Vaulted
+		}
+	}
+	return 0
+}
+
+func (x *Request) GetUnvaultedFrom() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_UnvaultedFrom); ok {
+			return x.UnvaultedFrom
 		}
 	}
 	return 0
@@ -823,6 +833,11 @@ type Request_Vaulted struct {
 	Vaulted uint64 `protobuf:"varint,60,opt,name=vaulted,proto3,oneof"`
 }
 
+type Request_UnvaultedFrom struct {
+	// The reply has the unvaulted jobs from this number on. It needs release 7.
+	UnvaultedFrom uint64 `protobuf:"varint,61,opt,name=unvaulted_from,json=unvaultedFrom,proto3,oneof"`
+}
+
 type Request_Check struct {
 	// From a home to a node: can it read this stored answer? A node whose catalog lacks the answer's loads does not reply.
 	Check *Draw `protobuf:"bytes,25,opt,name=check,proto3,oneof"`
@@ -926,6 +941,8 @@ func (*Request_Abandon) isRequest_Kind() {}
 func (*Request_NumberComputation) isRequest_Kind() {}
 
 func (*Request_Vaulted) isRequest_Kind() {}
+
+func (*Request_UnvaultedFrom) isRequest_Kind() {}
 
 func (*Request_Check) isRequest_Kind() {}
 
@@ -3051,7 +3068,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\fR\brequests\x12.\n" +
 	"\areplies\x18\x03 \x03(\v2\x14.ration.ledger.ReplyR\arepliesB\b\n" +
-	"\x06_shard\"\x80\r\n" +
+	"\x06_shard\"\xa9\r\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06bearer\x18\x13 \x01(\v2\x15.ration.ledger.BearerR\x06bearer\x12\x1f\n" +
@@ -3073,7 +3090,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x06unable\x18\x17 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x06unable\x121\n" +
 	"\aabandon\x18\x18 \x01(\v2\x15.ration.ledger.JobKeyH\x00R\aabandon\x12F\n" +
 	"\x12number_computation\x18a \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x11numberComputation\x12\x1a\n" +
-	"\avaulted\x18< \x01(\x04H\x00R\avaulted\x12+\n" +
+	"\avaulted\x18< \x01(\x04H\x00R\avaulted\x12'\n" +
+	"\x0eunvaulted_from\x18= \x01(\x04H\x00R\runvaultedFrom\x12+\n" +
 	"\x05check\x18\x19 \x01(\v2\x13.ration.ledger.DrawH\x00R\x05check\x12+\n" +
 	"\x04find\x18\a \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x04find\x12)\n" +
 	"\x04page\x18\b \x01(\v2\x13.ration.ledger.PageH\x00R\x04page\x12\x16\n" +
@@ -3458,6 +3476,7 @@ func file_internal_ledger_internal_pb_message_proto_init() {
 		(*Request_Abandon)(nil),
 		(*Request_NumberComputation)(nil),
 		(*Request_Vaulted)(nil),
+		(*Request_UnvaultedFrom)(nil),
 		(*Request_Check)(nil),
 		(*Request_Find)(nil),
 		(*Request_Page)(nil),

@@ -915,6 +915,20 @@ func (m *Request_Vaulted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0xe0
 	return len(dAtA) - i, nil
 }
+func (m *Request_UnvaultedFrom) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_UnvaultedFrom) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnvaultedFrom))
+	i--
+	dAtA[i] = 0x3
+	i--
+	dAtA[i] = 0xe8
+	return len(dAtA) - i, nil
+}
 func (m *Request_NumberComputation) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3541,6 +3555,15 @@ func (m *Request_Vaulted) SizeVT() (n int) {
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.Vaulted))
 	return n
 }
+func (m *Request_UnvaultedFrom) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.UnvaultedFrom))
+	return n
+}
 func (m *Request_NumberComputation) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5854,6 +5877,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Request_Vaulted{Vaulted: v}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnvaultedFrom", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Request_UnvaultedFrom{UnvaultedFrom: v}
 		case 97:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NumberComputation", wireType)
