@@ -14,7 +14,9 @@ A tester of that fix found one more way. Once a quarter of a deleted file had be
 
 Taking such copies out of the index would be simpler. But their file would then be deleted, though it may only have been unreadable for a moment.
 
-**What is left.** A node notes at most 65,536 damaged copies. Once that list is full, it could not repair a later fault, so it goes on counting them all. A larger list would be read and sent to the other keepers in each round.
+A node notes at most 65,536 damaged copies, and with that list full it could not repair a later fault. Up to 0.6.0 it then went on counting them all, until an operator deleted its index.
+It now does that itself, once every keeper has denied all of them, and every file is either readable or gone. A file that is put back is indexed at the next start. The node stores no answers while it reads its files again.
+`TestANodeEndsItsFetchingAfterLosingVeryManyOnlyCopies` takes the place of the test that showed the wait.
 
 **Cost.** A file that comes back is noticed within 5 seconds, where it took half of one.
 

@@ -88,11 +88,10 @@ func TestAFileThatIsGoneIsNoFaultOnceMostOfItIsFetchedAgain(t *testing.T) {
 	s.want(lost, fetched)
 }
 
-func TestKnownANodeFetchesWithoutEndAfterLosingVeryManyOnlyCopies(t *testing.T) {
+func TestANodeEndsItsFetchingAfterLosingVeryManyOnlyCopies(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	c.limits.segmentBytes = standardLimits.segmentBytes
 	c.open(1, c.disks[1])
 	c.loseOnlyCopies(1, maxDamaged)
-	c.eventually("the node has noticed", func() bool { return c.stores[1].Status().Missing == maxDamaged })
-	t.Skip("KNOWN BUG: a node whose list of damaged answers is full counts even the lost ones as missing")
+	c.awaitNothingLeftToDo()
 }

@@ -2,8 +2,10 @@ package answerstore
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
+	"ration/internal/cluster/database"
 	"ration/internal/cluster/transport"
 	pb "ration/internal/store/answerstore/answerstorepb"
 	"ration/internal/tally"
@@ -92,8 +94,9 @@ func (r *round) fetch(node transport.NodeID, keys []recordKey) (left []recordKey
 // It is then for a Checker to report, and each round still tries it.
 func (r *round) repairDamage() {
 	damaged := r.shelf.stillDamaged()
+	var hopeless int
 	for _, keys := range byStripe(damaged) {
-		isBeyondRepair := len(damaged) < maxDamaged // or else they hide other damage
+		isBeyondRepair := true
 		for _, node := range r.layout.Keepers(keys[0].stripe()) {
 			if node != r.store.self {
 				left, denied := r.fetch(node, keys)
@@ -101,10 +104,16 @@ func (r *round) repairDamage() {
 			}
 		}
 		if isBeyondRepair {
+			hopeless += len(keys)
+		}
+		if isBeyondRepair && len(damaged) < maxDamaged { // or else they hide other damage
 			r.beyondRepair = append(r.beyondRepair, keys...)
 		} else {
 			r.status.Missing += len(keys)
 		}
+	}
+	if hopeless >= maxDamaged && r.shelf.mayReindex() {
+		r.shelf.fail(fmt.Errorf("%w: it names too many answers that no node has", database.ErrDamaged))
 	}
 }
 

@@ -338,6 +338,16 @@ func (s *shelf) checkFolder() error {
 	return err
 }
 
+// mayReindex reports whether a new index would leave out only what is gone for good. It reads every file.
+func (s *shelf) mayReindex() bool {
+	for segment := range s.index.segmentUsages() {
+		if _, err := s.segments.readAll(segment); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return false
+		}
+	}
+	return s.checkFolder() == nil
+}
+
 // appendHere writes into no other folder.
 func (s *shelf) appendHere(data []byte) (location, error) {
 	if err := s.checkFolder(); err != nil {
