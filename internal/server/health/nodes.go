@@ -34,6 +34,19 @@ func checkNode(view *catalog.View, node catalog.Node, r Report) (found Problems)
 	return found
 }
 
+// checkLineages names the ready nodes whose data is not of the same founding or restore as that of the catalog's leader. No group hears them.
+func checkLineages(view *catalog.View, reports []Report) (found Problems) {
+	leader := slices.IndexFunc(reports, func(r Report) bool {
+		return slices.ContainsFunc(r.Replicas, func(own replica.Status) bool { return own.Group == catalog.Group && own.Leading })
+	})
+	for _, node := range view.NodesIn(catalog.Active, catalog.Draining) {
+		if r := reports[node.ID-1]; leader >= 0 && r.IsReady() && r.Lineage != reports[leader].Lineage {
+			found.addOnNode(nodeShutOut, node.ID, "cannot reach the catalog or any shard, since it knows of another founding or restore than node %d, or of none", leader+1)
+		}
+	}
+	return found
+}
+
 // checkWork names all that is amiss on a node that is ready.
 func checkWork(view *catalog.View, id transport.NodeID, r Report) (found Problems) {
 	switch {

@@ -67,7 +67,7 @@ func Summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 		}
 		found = slices.Concat(found, checkNode(view, node, reports[node.ID-1]), checkConfirmed(node, reports, groups))
 	}
-	found = slices.Concat(found, checkLostDays(view, reports), checkMigrations(view, reports), checkFenced(reports), checkAnswers(view, reports))
+	found = slices.Concat(found, checkLostDays(view, reports), checkMigrations(view, reports), checkFenced(reports), checkLineages(view, reports), checkAnswers(view, reports))
 	for i, group := range groups {
 		found = append(found, checkGroup(view, replica.GroupID(i), group, reports)...)
 	}

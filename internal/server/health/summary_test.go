@@ -34,7 +34,10 @@ func TestSummarize(t *testing.T) {
 			r[0].Replicas[0].Leading, r[1].Replicas[0].Leading, r[1].Replicas[0].Leader = false, true, 2
 			r[0].Replicas[0].Members = append(r[0].Replicas[0].Members, replica.Member{Node: 3})
 		},
-		"node 2 is behind on the catalog":    func(r []Report) { r[1].OutOfTouch = true },
+		"node 2 is behind on the catalog": func(r []Report) { r[1].OutOfTouch = true },
+		"node 3 cannot reach the catalog or any shard, since it knows of another founding or restore than node 1, or of none": func(r []Report) {
+			r[0].Lineage, r[1].Lineage, r[2].Node.Up, r[2].Answers.Version = 5, 5, true, 7
+		},
 		"node 2 is down":                     func(r []Report) { r[1].Node.Up = false },
 		"node 1 cannot store rows: full":     func(r []Report) { r[0].RowsFault = "full" },
 		"node 1 is fetching 4 files of rows": func(r []Report) { r[0].Node.BlocksMissing = 4 },
