@@ -35,6 +35,7 @@ Then W can't name it:
 - **Fenced:** W lacks the head, and can never swap.
 - **Given up:** only the state of one term in one process can name a snapshot, and that state has dropped it.
 - **Deposed:** a replica answers in a later term only after it has dropped its own term's state. Its upload may still run to the end, but nobody is left to name it. That holds for release 0.6.0 too.
+  Only answers in L's term count, and L has that term in one process only. Both halves of a joint configuration must answer. A learner has never led, since no voter is made a learner.
   If W is no voter any more, it left at or before the last change of members. Then it wrote no snapshot of a higher index, and it leads with no log that has a later head.
 
 The last two need no write, and so work in a full vault. **The price:** if a dead leader's parts have filled the vault, the group waits until that node is back, or an operator makes room.

@@ -6,7 +6,9 @@ import (
 	"crypto/sha512"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"ration/internal/catalog/catalogpb"
@@ -121,6 +123,9 @@ func (c *Catalog) addSignedOn(ctx context.Context, claims *Claims) (err error) {
 		change := &catalogpb.AddUser{
 			Name: SignOnPrefix + name, Roles: uint32(roles), Token: &catalogpb.Token{Hash: hash[:]}, Identity: claims.message(), Membership: claims.membership(),
 		}
+		if view.hasRevokedNamesake(SignOnPrefix + names[0]) {
+			change.Token = nil // until an operator admits them
+		}
 		if _, err = c.commit(ctx, ClusterActor, &catalogpb.Entry{Change: &catalogpb.Entry_AddUser{AddUser: change}}); !hasCode(err, CodeUserExists) {
 			return err
 		}
@@ -132,6 +137,17 @@ func (c *Catalog) addSignedOn(ctx context.Context, claims *Claims) (err error) {
 		return nil
 	}
 	return err
+}
+
+// suffixOfNamesake is what addSignedOn adds to a name that is taken.
+var suffixOfNamesake = regexp.MustCompile(`^(-[0-9a-f]{8})?$`)
+
+// hasRevokedNamesake reports whether a revoked user once wished for a name. A new issuer or client may give that person a new identity.
+func (v *access) hasRevokedNamesake(wish string) bool {
+	return slices.ContainsFunc(v.users, func(user *User) bool {
+		suffix, isAlike := strings.CutPrefix(user.Name, wish)
+		return isAlike && len(user.Tokens) == 0 && suffixOfNamesake.MatchString(suffix)
+	})
 }
 
 func (v *draft) addProvidersUser(change *catalogpb.AddUser) error {

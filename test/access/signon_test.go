@@ -209,3 +209,22 @@ func TestAKeyThatChangedWhileTheCatalogHadNoMajorityIsRecordedLater(t *testing.T
 		return nil
 	})
 }
+
+func TestARevokedPersonStaysOutUnderANewIssuer(t *testing.T) {
+	t.Parallel()
+	c, provider := startWithProvider(t, 1)
+	for _, person := range []string{"ada", "bob"} {
+		c.expect(provider.Token(provider.Claims(person, "research")), openQuery, "answered")
+	}
+	c.Run("user", "revoke", "sso:ada@example.org")
+	for range 2 {
+		provider = oidctest.Start(t)
+		c.Run("user", "sign-on", "--issuer", provider.URL, "--client-id", oidctest.ClientID, "--role", "analyst=research")
+		c.expect(provider.Token(provider.Claims("bob", "research")), openQuery, "answered")
+		c.expect(provider.Token(provider.Claims("ada", "research")), openQuery, "token_revoked")
+	}
+	users, err := c.Admin.Users(t.Context())
+	must(t, err)
+	c.Run("user", "admit", users[len(users)-1].Name)
+	c.expect(provider.Token(provider.Claims("ada", "research"), oidctest.Claims{"iat": time.Now().Unix() + 1}), openQuery, "answered")
+}

@@ -18,7 +18,7 @@ const (
 	catalogMajority witness = iota
 	// anyShard may stand in for that majority, for a read of the ledger that needs only a valid token.
 	anyShard
-	// peers is for what an operator looks at in an outage. It needs anyShard only once the node has been cut off for longestCut.
+	// peers is for what an operator looks at in an outage, and for dry runs. It needs anyShard only once the node has been cut off for longestCut.
 	peers
 	// nobody is for a job, whose shards check its token, and for a handler that finds its own witness.
 	nobody

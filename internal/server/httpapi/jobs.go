@@ -60,7 +60,7 @@ func (h *jobRoutes) addJobRoutes(s *Server) {
 		summary: "Get a job's cost, error and any wait, free", request: apitypes.JobRequest{}, response: apitypes.Quote{},
 	}, h.quoteJob)
 	s.handle(route{
-		name: "dryRunJob", method: http.MethodPost, path: "/v1/dry-run", roles: catalog.Analyst, witness: nobody,
+		name: "dryRunJob", method: http.MethodPost, path: "/v1/dry-run", roles: catalog.Analyst, witness: peers,
 		summary: "Run a job on dummy data, free", request: apitypes.JobRequest{}, response: apitypes.Job{},
 	}, h.dryRunJob)
 	h.addStrandedRoutes(s)

@@ -1,5 +1,5 @@
 # known: slow
-"""A node that is cut off gives a revoked token its status and metrics for a minute.
+"""A node that is cut off gives a revoked token its status, metrics and dry runs for a minute.
 
 Promise: once a revocation succeeds, the token is refused through any node.
 
@@ -11,19 +11,24 @@ Cause: a revocation does not wait out that minute (longestCut in internal/server
 The control cuts the node off after the revocation.
 """
 
+import json
 import urllib.request
 
 from defaults_links import Links
 from lab import CONTROL, Cluster, verdict
-from steps import until
+from steps import DAY, until, visits
 
 c = Cluster()
-eve = c.user("eve", "operator")
+visits(c)
+eve = c.user("eve", "operator,analyst")
+JOB = {"sql": "SELECT COUNT(*) FROM visits", "from": DAY, "to": DAY, "rho": 0.01}
 links = Links(c)
 
 
 def is_served(path):
-    request = urllib.request.Request(c.nodes[2]["url"] + path, headers={"Authorization": f"Bearer {eve}"})
+    body = json.dumps(JOB).encode() if path == "/v1/dry-run" else None
+    headers = {"Authorization": f"Bearer {eve}", "Content-Type": "application/json"}
+    request = urllib.request.Request(c.nodes[2]["url"] + path, body, headers)
     try:
         return bool(
             urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=20).read()
@@ -33,10 +38,11 @@ def is_served(path):
 
 
 def served():
-    return [path for path in ("/v1/status", "/metrics", "/debug/pprof/heap") if is_served(path)]
+    paths = "/v1/status", "/metrics", "/debug/pprof/heap", "/v1/dry-run"
+    return [path for path in paths if is_served(path)]
 
 
-assert len(served()) == 3
+assert len(served()) == 4
 if not CONTROL:
     links.cut_off(2)
 c.cli("user", "revoke", "eve")
