@@ -80,14 +80,14 @@ func (t *trio) readRegister(ctx context.Context, name string) ([]byte, Tag, erro
 	if err != nil {
 		return nil, Absent, err
 	}
-	return append([]byte{}, value.Data...), Tag(strconv.FormatUint(uint64(value.Tag), 16)), nil
+	return append([]byte{}, value.Data...), tagOfRegister(value.Tag), nil
 }
 
 func (t *trio) Swap(ctx context.Context, name string, old Tag, data []byte) (Tag, error) {
 	if !isRegister(name) {
 		return Absent, errors.New(name + " cannot be swapped in a vault of three stores")
 	}
-	number, err := strconv.ParseUint(string(old), 16, 64)
+	number, err := strconv.ParseUint(old.String(), 16, 64)
 	if err != nil && old != Absent { // it is from before the vault grew
 		return Absent, ErrChanged
 	}
@@ -102,7 +102,7 @@ func (t *trio) Swap(ctx context.Context, name string, old Tag, data []byte) (Tag
 	if err != nil {
 		return Absent, err
 	}
-	return Tag(strconv.FormatUint(uint64(tag), 16)), nil
+	return tagOfRegister(tag), nil
 }
 
 func (o *operation) IsUnanimous() bool { return isUnanimous(o.ctx) }
@@ -249,7 +249,7 @@ var errCellDamaged = errors.New("its copy of a record is damaged")
 func (f cellFile) Recall() (register.Cell, string, bool) {
 	f.lane.mutex.Lock()
 	defer f.lane.mutex.Unlock()
-	return f.lane.cell, string(f.lane.version), time.Since(f.lane.seenAt) < recallTime
+	return f.lane.cell, f.lane.version.String(), time.Since(f.lane.seenAt) < recallTime
 }
 
 func (f cellFile) Read() (register.Cell, string, error) {
@@ -268,12 +268,12 @@ func (f cellFile) Read() (register.Cell, string, error) {
 	if err == nil {
 		f.remember(cell, version, began)
 	}
-	return cell, string(version), err
+	return cell, version.String(), err
 }
 
 func (f cellFile) Swap(old string, next register.Cell) error {
 	began := time.Now()
-	version, err := f.trio.swapCell(knownToExist(f.ctx), f.store, f.name, Tag(old), next)
+	version, err := f.trio.swapCell(knownToExist(f.ctx), f.store, f.name, ParseTag(old), next)
 	if err == nil {
 		f.remember(next, version, began)
 	}

@@ -2,8 +2,6 @@ package vault
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"iter"
 	"slices"
 	"strings"
@@ -126,11 +124,6 @@ func (m *Memory) Delete(ctx context.Context, name string) error {
 		delete(m.files, name)
 		return nil
 	})
-}
-
-func tagOf(data []byte) Tag {
-	sum := sha256.Sum256(data)
-	return Tag(hex.EncodeToString(sum[:]))
 }
 
 // inOrder is Store.List for a store that finds all of the names at once.

@@ -86,10 +86,14 @@ func (s *s3Store) put(ctx context.Context, name string, data []byte, options min
 		info, err = s.client.PutObject(ctx, s.name, s.prefix+name, bytes.NewReader(data), int64(len(data)), "", hex.EncodeToString(sum[:]), options)
 		return err
 	})
+	if err != nil {
+		return Absent, err
+	}
+	tag, err := tagOfS3(info.ETag)
 	if err == nil {
 		s.noteVersion(ctx, name, info.VersionID)
 	}
-	return Tag(info.ETag), err
+	return tag, translate(err)
 }
 
 type existsKey struct{}
@@ -129,7 +133,7 @@ func (s *s3Store) putIf(ctx context.Context, name string, old Tag, data []byte) 
 	if old == Absent {
 		options.SetMatchETagExcept("*")
 	} else {
-		options.SetMatchETag(string(old))
+		options.SetMatchETag(old.String())
 	}
 	err = errConflict
 	for tries := 0; tries < conflictTries && errors.Is(err, errConflict); tries++ {
@@ -165,8 +169,9 @@ func (s *s3Store) get(ctx context.Context, name string) (data []byte, tag Tag, _
 			return err
 		}
 		defer body.Close()
-		data, err = io.ReadAll(body)
-		tag = Tag(info.ETag)
+		if tag, err = tagOfS3(info.ETag); err == nil {
+			data, err = io.ReadAll(body)
+		}
 		return err
 	})
 	return data, tag, err

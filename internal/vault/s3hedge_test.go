@@ -38,7 +38,7 @@ func TestAStalledSwapIsSentAgainAndSaysChangedOnlyIfBothCopiesDo(t *testing.T) {
 				own := test.replies[copies.Add(1)-1]
 				select {
 				case <-time.After(own.after):
-					return "tag", own.err
+					return ParseTag("tag"), own.err
 				case <-ctx.Done():
 					return Absent, ctx.Err()
 				}
@@ -63,7 +63,7 @@ func TestAStoreThatHasBecomeSlowSoonGetsEachSwapOnce(t *testing.T) {
 				case <-time.After(2 * time.Second):
 				case <-ctx.Done():
 				}
-				return "tag", ctx.Err()
+				return ParseTag("tag"), ctx.Err()
 			})
 		}
 		if repeats := copies.Load() - swaps; repeats > 3 {

@@ -49,6 +49,9 @@ func (s *s3Store) putInParts(ctx context.Context, name string, data []byte) (err
 		var part minio.ObjectPart
 		err := repeat(ctx, writeTries, func() (err error) {
 			part, err = s.client.PutObjectPart(ctx, s.name, s.prefix+name, upload, len(parts)+1, bytes.NewReader(piece), int64(len(piece)), options)
+			if err == nil {
+				_, err = tagOfS3(part.ETag)
+			}
 			return translate(err)
 		})
 		if err != nil {

@@ -19,12 +19,9 @@ var errNotS3 = errors.New("the endpoint's reply is not S3's, as a gateway's is w
 
 // checkReply fails if a successful reply is not S3's. It leaves the body to be read.
 func checkReply(request *http.Request, reply *http.Response) error {
-	if reply.StatusCode >= http.StatusMultipleChoices {
+	isFile := request.Method == http.MethodGet && request.URL.RawQuery == "" // whose content isListed vouches for
+	if reply.StatusCode >= http.StatusMultipleChoices || isFile {
 		return nil
-	}
-	hasTag := strings.Trim(reply.Header.Get("ETag"), `" `) != ""
-	if request.Method == http.MethodGet && request.URL.RawQuery == "" { // a file, whose content isListed vouches for
-		return unlessS3(hasTag)
 	}
 	body, err := io.ReadAll(reply.Body)
 	if err = errors.Join(err, reply.Body.Close()); err != nil {
@@ -37,7 +34,7 @@ func checkReply(request *http.Request, reply *http.Response) error {
 	case request.Method == http.MethodPut && bytes.Contains(body, []byte(minio.PreconditionFailed)):
 		return ErrIgnoresConditions
 	case request.Method == http.MethodPut:
-		return unlessS3(len(body) == 0 && (hasTag || query.Has("versioning")))
+		return unlessS3(len(body) == 0)
 	case query.Has("location"):
 		return unlessS3(strings.Contains(rootOf(body), "Location"))
 	case query.Has("versioning"):

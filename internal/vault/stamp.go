@@ -57,7 +57,7 @@ func (m *Memory) Stamps(ctx context.Context, prefix string) (map[string]Stamp, e
 	return stamps, m.call(ctx, List, prefix, func() error {
 		for name, data := range m.files {
 			if strings.HasPrefix(name, prefix) {
-				stamps[name] = Stamp{int64(len(data)), string(tagOf(data))}
+				stamps[name] = Stamp{int64(len(data)), tagOf(data).String()}
 			}
 		}
 		return nil

@@ -11,12 +11,6 @@ import (
 	"ration/internal/vault/register"
 )
 
-// A Tag names one content of a file, for a later Swap.
-type Tag string
-
-// Absent is the Tag of a file that does not exist.
-const Absent Tag = ""
-
 // Drafts is the prefix of the files that a store has yet to name, or that a crash has left so. Only a listing of this
 // very prefix has them. Each has the last part of its future name in its own. Deleting one only slows its writer.
 const Drafts = draftsFolder + "/"

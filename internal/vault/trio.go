@@ -109,9 +109,6 @@ func (t *trio) Get(ctx context.Context, name string) (data []byte, _ Tag, err er
 	return data, unswappable, nil
 }
 
-// unswappable is the Tag of each file that is no register.
-const unswappable Tag = "fixed"
-
 // hedgeAfter is how long a file is awaited from one store, before the others are asked too.
 const hedgeAfter = time.Second
 

@@ -53,7 +53,7 @@ func (f files) Get(name string) ([]byte, string, error) {
 	} else if errors.Is(err, vault.ErrNoKey) {
 		err = translatedError{err, shipping.ErrNoKey}
 	}
-	return data, string(tag), err
+	return data, tag.String(), err
 }
 
 // A translatedError is the vault's, and also the one by which shipping knows it.
@@ -71,10 +71,10 @@ func (f files) Put(name string, data []byte) error {
 func (f files) Swap(name, old string, data []byte) (string, error) {
 	var tag vault.Tag
 	err := f.write(data, func(ctx context.Context) (err error) {
-		tag, err = f.store.Swap(ctx, name, vault.Tag(old), data)
+		tag, err = f.store.Swap(ctx, name, vault.ParseTag(old), data)
 		return err
 	})
-	return string(tag), err
+	return tag.String(), err
 }
 
 func (f files) Delete(name string) error {

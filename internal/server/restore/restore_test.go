@@ -25,7 +25,7 @@ func (contested) Get(ctx context.Context, _ string) ([]byte, vault.Tag, error) {
 		return nil, vault.Absent, ctx.Err()
 	}
 	record, err := proto.Marshal(&shipping.Record{Head: &shipping.Position{Index: 1}})
-	return record, "tag", err
+	return record, vault.ParseTag("tag"), err
 }
 
 func (contested) Swap(context.Context, string, vault.Tag, []byte) (vault.Tag, error) {
