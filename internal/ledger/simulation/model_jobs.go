@@ -158,7 +158,7 @@ func (m *model) noteFinal(j *job, record *pb.Record) {
 		justified = justified && m.anyPayer(j.claim, func(b *block, part *pb.Claim) bool {
 			isShort := func(load uint64) bool {
 				return load >= b.loadAsOf(record.Job.DataVersion) &&
-					(b.spendWith(b.answered, part, load) > blockCap || b.spendWith(b.answeredBy[j.claim.Analyst], part, load) > limit)
+					(b.spendWith(b.answered, part, load) > blockCap || b.spendWith(b.answeredBy[slotOf(j.claim.Analyst)], part, load) > limit)
 			}
 			// The shard that refused it may have known of any load from the job's own on.
 			return slices.ContainsFunc(b.loads, isShort) || j.claim.IsWide() && (isShort(record.Job.DataVersion) || m.passesShare(b, part))

@@ -125,7 +125,7 @@ func (m *model) fits(claim *pb.Claim) bool {
 			open = blockCap
 		}
 		kept := float64(m.wideLimit()) / 4 * float64(blockCap-open) / blockCap
-		return b.spent+b.held+rise > min(open, blockCap-b.reserved) || b.spendWith(b.answeredBy[claim.Analyst], part, m.latest().Version)+b.held > limit ||
+		return b.spent+b.held+rise > min(open, blockCap-b.reserved) || b.spendWith(b.answeredBy[slotOf(claim.Analyst)], part, m.latest().Version)+b.held > limit ||
 			claim.IsWide() && b.wide+b.wideReserved+claim.WideCost+int64(kept) > m.wideLimit()
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"ration/internal/budget"
 	"ration/internal/catalog"
+	"ration/internal/ledger"
 	"ration/internal/ledger/client"
 	"ration/internal/ledger/internal/pb"
 )
@@ -21,7 +22,7 @@ func RunWithSharedTables(seed uint64, trace io.Writer) Report {
 func (j *job) isPurchase() bool { return j.claim.Analyst == pb.Buyer }
 
 // slotOf returns an analyst's place in block.answeredBy. The buyer has 0, which no user does.
-func slotOf(analyst uint32) uint32 { return analyst % pb.Buyer }
+func slotOf(analyst uint32) uint32 { return ledger.PlaceOf(analyst) % pb.Buyer }
 
 // buySharedTable has two nodes make one purchase, as happens while the catalog changes its leader.
 func (w *world) buySharedTable() {

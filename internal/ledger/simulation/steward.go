@@ -166,7 +166,7 @@ func (w *world) plotLimitBehindHold(*node) {
 	w.stall(w.leader(0), w.leader(wide.home), w.between(time.Second, 2*time.Second))
 	w.undoAfter(50*time.Millisecond, func() { w.submit(wide) })
 	w.undoAfter(w.between(50*time.Millisecond, 300*time.Millisecond), func() {
-		w.setLimit(user, w.model.blocks[wide.claim.Last].answeredBy[user.id].spend()+wide.claim.Cost)
+		w.setLimit(user, w.model.blocks[wide.claim.Last].answeredBy[slotOf(user.id)].spend()+wide.claim.Cost)
 	})
 }
 
