@@ -1,4 +1,4 @@
-# Three fixes that were tried and left out
+# Fixes that were tried and left out
 
 Each of these bugs is still in [the README](../README.md#known-issues).
 
@@ -39,3 +39,13 @@ The present rule takes both risks only if the older rows are lost anyway. A safe
 In the simulation the store then opened, and within a minute called its rows lost, since it denied every file that it had yet to list. A steward could then have given those days up.
 
 So each reply of the store needs a state for "not yet known". By reading, the node's survey of its disks and the store of day blocks list the same folder first. Skipping that survey would also skip the checks of the disk's owner and format.
+
+## Half a write locks a record
+
+MinIO locks a file when it has the headers of a conditional write, and keeps the lock until it has the body or the connection ends. [A record of up to 64 kB now leaves in one piece](where-the-time-goes.md), which narrows that to one burst of packets.
+No client can close it: a write takes several packets, and its machine can die after any of them. The next leader must swap that very file to fence the dead one, so it can't go round the lock either.
+
+## A restore forgets a job that waited through an outage
+
+A job that gets 202 while the vault is away is only on the nodes' disks. Losing those leaves the same vault as if it had never been sent, so no restore can know of it.
+Replying 503 to every job in an outage would make the reply true, and would take from each its place in the queue. The job has spent nothing, and its retry is an ordinary new one.

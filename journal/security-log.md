@@ -37,6 +37,9 @@ An attacker has two aims: to push old events out, and to hide one request among 
 An ID in it shows that somebody typed that ID, and not that the patient has rows: the refusal is the same either way. Masking every literal was the other option, and would leave
 `WHERE patient_id = ?`, from which nobody can tell the patient. Events end by age, which an operator sets, and that bounds how long an erased patient's ID can stay.
 
+Rewriting was weighed again for 0.7.0, and not built. Each node could hash the literals in its log, and mask those that an erasure names. But the log would then depend on the list of erased patients, where now it depends on nothing about patients.
+An analyst could type a thousand IDs, and an auditor would see which of those people had opted out. Masking at the time of writing has no such leak, but ends the inquiries that the log is for.
+
 ## What it costs
 
 Three nodes with a vault in a folder answered 302 of the cheapest jobs a second, under the real cap, on a busy machine. In a profile of 15 s of one node, noting events took 2 of 598 samples, and writing them 9.

@@ -7,6 +7,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+
+	"ration/internal/vault/vaulttest"
 )
 
 func TestARecordsHeadersDoNotLeaveBeforeItsBody(t *testing.T) {
@@ -40,4 +45,37 @@ type watchedConn struct {
 func (c watchedConn) Write(data []byte) (int, error) {
 	c.note(data)
 	return c.Conn.Write(data)
+}
+
+// halfBody gives some bytes, and then none until its context ends, as a machine does that has lost its power.
+type halfBody struct {
+	ctx  context.Context
+	sent bool
+}
+
+func (b *halfBody) Read(into []byte) (int, error) {
+	if !b.sent {
+		b.sent = true
+		return len(into), nil
+	}
+	<-b.ctx.Done()
+	return 0, b.ctx.Err()
+}
+
+func TestKnownHalfAWriteLocksARecordInMinIO(t *testing.T) {
+	t.Parallel()
+	store := must(openStore(Place{URL: vaulttest.URL(vaulttest.MinIO(t), ""), Keys: testKeys}, 0)).(*s3Store)
+	options := minio.PutObjectOptions{DisableContentSha256: true}
+	options.SetMatchETag(must(store.Swap(t.Context(), "record", Absent, []byte("old"))).String())
+	go func() {
+		_, _ = store.client.PutObject(t.Context(), store.name, "record", &halfBody{ctx: t.Context()}, 4*wholeWriteBytes, "", "", options)
+	}()
+	for range 100 {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		_, _, err := store.get(ctx, "record")
+		if cancel(); err != nil {
+			t.Skip("KNOWN BUG: while a dead machine's connection lasts, no leader can read its record: ", err)
+		}
+	}
+	t.Skip("it rests on a race, and did not show this time")
 }
