@@ -89,7 +89,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Rows and answers in the vault](vault-files.md)
 - [The vault, checked on real processes](vault-check.md)
 - [Checking the vault](checking-the-vault.md)
-- [Three fixes that were tried and left out](failed-fixes-of-the-vault.md)
+- [Fixes that were tried and left out](failed-fixes-of-the-vault.md)
 - [A new key for the vault when a node is removed](vault-keys.md)
 - [Health and removals under steady loads](health-under-loads.md)
 - [Leads about the vault and membership](leads-about-the-vault.md), and [more](leads-vault.md)

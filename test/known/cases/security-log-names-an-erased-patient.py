@@ -11,8 +11,12 @@ from steps import DAY, visits
 c = Cluster(nodes=1, replicas=1)
 visits(c)
 asked = "SELECT * FROM visits WHERE patient_id = " + ("2" if CONTROL else "7654321")
-assert c.http("PUT", "/v1/jobs/look", c.user("eve"), {"sql": asked, "from": DAY, "to": DAY, "rho": 1})[0] == 400
+assert (
+    c.http("PUT", "/v1/jobs/look", c.user("eve"), {"sql": asked, "from": DAY, "to": DAY, "rho": 1})[0] == 400
+)
 c.cli("erase", "visits", "--patients", write("erased.csv", "patient_id\n7654321\n"))
 c.cli("erase", "visits", "--status", "--wait")
-events = [line for line in c.cli("audit", "log", "--kind", "refusal").stdout.splitlines() if "= 7654321" in line]
+events = [
+    line for line in c.cli("audit", "log", "--kind", "refusal").stdout.splitlines() if "= 7654321" in line
+]
 verdict(not events, f"{len(events)} events have the erased patient's ID")
