@@ -29,14 +29,26 @@ func (p *planner) findRuledOut(keys []*expr.Node, onlyNull map[int]int) {
 
 // ruleOutGroups leaves out the groups that no row can have. It returns the unnamed ones among the rest.
 func (p *planner) ruleOutGroups(keys []*expr.Node) (unnamed []int) {
-	before := p.pauser.total
-	ruledOut, isDecided := p.ruledOutAmong(keys, ruledout.DeclaredNulls, slices.Repeat([]bool{true}, p.Scan.Groups()))
-	if isDecided && !slices.Contains(ruledOut, true) || !p.rules.Mends(expr.Sampler060) {
+	start, all := p.pauser.total, slices.Repeat([]bool{true}, p.Scan.Groups())
+	search := func(reading ruledout.Reading, among []bool) ([]bool, bool) {
+		before := p.pauser.total
+		ruledOut, isDecided := p.ruledOutAmong(keys, reading, among)
+		p.pauser.total -= min(before-start, p.pauser.total-before) // only the longest search counts against the limit on planning
+		return ruledOut, isDecided
+	}
+	ruledOut, isDecided := search(ruledout.EachFactAlone, all)
+	if (!isDecided || slices.Contains(ruledOut, true)) && !p.rules.Mends(expr.Sampler060) {
 		return nil
 	}
-	if between := p.pauser.total; isDecided { // sampler 5 stopped here, but a group that needs an empty value can have rows too
-		fewer, isSure := p.ruledOutAmong(keys, ruledout.StoredNulls, ruledOut)
-		p.pauser.total -= min(between-before, p.pauser.total-between) // only the longer search counts against the limit on planning
+	if ruledout.HasFacts(p.statement.Aggregates[0]) {
+		if more, isSure := search(ruledout.DeclaredNulls, all); (isSure != isDecided || !slices.Equal(more, ruledOut)) && p.rules.Mends(expr.Sampler070) {
+			ruledOut, isDecided = more, isSure
+		}
+	}
+	if isDecided && !slices.Contains(ruledOut, true) {
+		return nil
+	} else if isDecided { // a group that needs an empty value can have rows too
+		fewer, isSure := search(ruledout.StoredNulls, ruledOut)
 		if (!isSure || !slices.Equal(fewer, ruledOut)) && p.rules.Mends(expr.Sampler070) {
 			if isSure {
 				unnamed = p.unnamedGroups(keys, ruledOut, fewer)
@@ -125,20 +137,20 @@ func (p *planner) unnamedGroups(keys []*expr.Node, ruledOut, ruledOutEvenIfEmpty
 }
 
 // ruledOutAmong returns those of some groups that no row can have.
-func (p *planner) ruledOutAmong(keys []*expr.Node, nulls ruledout.Nulls, among []bool) (ruledOut []bool, isDecided bool) {
+func (p *planner) ruledOutAmong(keys []*expr.Node, reading ruledout.Reading, among []bool) (ruledOut []bool, isDecided bool) {
 	ruledOut = make([]bool, len(among))
-	syntax.RefuseOnlyIf(func() bool { return false }, func() { p.searchGroups(keys, nulls, among, ruledOut, &isDecided) })
+	syntax.RefuseOnlyIf(func() bool { return false }, func() { p.searchGroups(keys, reading, among, ruledOut, &isDecided) })
 	return ruledOut, isDecided
 }
 
 // searchGroups sets isDecided once it has tried all keys. Conditions that bear on none are then taken to allow some row, if it runs out of steps.
-func (p *planner) searchGroups(keys []*expr.Node, nulls ruledout.Nulls, among, ruledOut []bool, isDecided *bool) {
+func (p *planner) searchGroups(keys []*expr.Node, reading ruledout.Reading, among, ruledOut []bool, isDecided *bool) {
 	spend, days := p.limitedSteps(), p.Days
 	source, isDerived := p.source.(*derivedRows)
 	if isDerived {
 		days = source.derived.Days
 	}
-	for _, problem := range ruledout.Problems(p.statement.Aggregates[0], days, nulls, spend) {
+	for _, problem := range ruledout.Problems(p.statement.Aggregates[0], days, reading, spend) {
 		if *isDecided = problem.Keys == nil; !isDerived && problem.ReadsOneColumn() { // whose codes the planner has tried
 			continue
 		} else if problem.IsInDoubt || isDerived && source.derived.RoundsKey && problem.Keys != nil {

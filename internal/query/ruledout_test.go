@@ -148,6 +148,7 @@ func TestAnOuterQueryCountsNoGroupThatIsRuledOutInOtherWords(t *testing.T) {
 		sinceFirst + "(SELECT patient_id, day first, ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY day) r FROM visits) f USING (patient_id) WHERE r = 1 GROUP BY 1":  11,
 		sinceFirst + "(SELECT patient_id, day first, ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY day) r FROM visits) f USING (patient_id) WHERE r = 2 GROUP BY 1":  21,
 		"region, COUNT(*) n FROM visits v" + without + "w.region = 'n') GROUP BY 1":                                                                                        1,
+		"region, COUNT(*) n FROM visits v WHERE cost < 0 OR NOT EXISTS (SELECT 1 FROM visits w WHERE w.patient_id = v.patient_id AND w.region = 'n') GROUP BY 1":           1,
 		"region, COUNT(*) n FROM visits WHERE patient_id NOT IN (SELECT patient_id FROM visits WHERE region = 'n') GROUP BY 1":                                             1,
 		"region, COUNT(*) n FROM visits v" + without + "w.region = 'n' AND w.cost > 500) GROUP BY 1":                                                                       2,
 		"date_trunc('month', day), region, COUNT(*) n FROM visits v" + without + "w.day BETWEEN v.day - 180 AND v.day - 1) GROUP BY 1, 2":                                  72,
@@ -177,7 +178,6 @@ func TestAnOuterQueryCountsNoGroupThatAllOfAPatientsRowsCouldRuleOut(t *testing.
 		"LEAST(visits, 3), COUNT(*) n" + totals + " WHERE northern > 1":                                                                 true,
 		"days > 0, COUNT(*) n" + totals + " WHERE visits = 1":                                                                           true,
 		"region, COUNT(*) n FROM visits v WHERE (SELECT COUNT(*)" + others + ") = 0":                                                    true,
-		"region, COUNT(*) n FROM visits v WHERE cost < 0 OR NOT EXISTS (SELECT 1" + others + ")":                                        true,
 		"region, COUNT(*) n FROM visits v WHERE NOT EXISTS (SELECT 1" + joined + " WHERE patient_id = v.patient_id AND o.region = 'n')": true,
 		"date_trunc('month', day), COUNT(*) n" + ranked + " WHERE r = 3":                                                                true,
 		"date_trunc('month', day), COUNT(*) n" + ranked + " WHERE r = 1":                                                                false,
@@ -241,5 +241,41 @@ func TestNoGroupThatIsRuledOutHasARow(t *testing.T) {
 	}
 	if t.Log(outcomes); outcomes["ruled out"] == 0 || outcomes["too hard"] > outcomes["others"]/5 {
 		t.Error("too few were searched")
+	}
+}
+
+// Each patient has one of all sets of kinds of visits and of labs, so the groups with rows are the possible ones.
+func TestAnOuterQueryCountsNoImpossiblePairOfFactsAboutAPatient(t *testing.T) {
+	t.Parallel()
+	const table = "{day: {column: day}, rows_per_day: 3, columns: {kind: {type: category, values: [a, b, c]}}}"
+	dataset, rows := datasetOf("visits: "+table+", labs: "+table), make(cohort.Memory, 2)
+	for patient := range uint32(64) {
+		for bit := range uint32(6) {
+			if patient>>bit&1 == 1 {
+				rows[bit/3] = append(rows[bit/3], cohort.Row{Patient: patient, Day: year2026.First, Codes: []uint32{bit % 3}})
+			}
+		}
+	}
+	const inLabs = " FROM labs WHERE patient_id = v.patient_id"
+	facts := []string{
+		"BOOL_OR(kind = 'a')", "BOOL_AND(kind = 'a')", "BOOL_OR(kind <> 'c')", "MAX((kind = 'b')::int)", "MIN(kind)", "MAX(kind)", "COUNT(*) FILTER (WHERE kind = 'a') > 0",
+		"EXISTS (SELECT" + inLabs + ")", "EXISTS (SELECT" + inLabs + " AND kind = 'a')", "NOT EXISTS (SELECT" + inLabs + " AND kind <> 'c')",
+		"(SELECT COUNT(*)" + inLabs + ") > 0", "COALESCE((SELECT MAX(kind)" + inLabs + "), 'none')",
+		"EXISTS (SELECT FROM labs JOIN visits USING (patient_id, kind) WHERE patient_id = v.patient_id)",
+	}
+	pairs, refused := 0, 0
+	for i, first := range facts {
+		for _, second := range facts[:i] {
+			inner := "SELECT COUNT(*) n FROM (SELECT " + first + " x, " + second + " y FROM visits v GROUP BY patient_id) p GROUP BY x, y"
+			plan, err := Prepare(must(Parse("SELECT COUNT(*), COUNT(*) FILTER (WHERE n > 0) FROM ("+inner+") t")), dataset, year2026, hugeRho)
+			if pairs++; strings.Contains(fmt.Sprint(err), "too hard to tell") {
+				refused++
+			} else if got := runExactly(must(plan, err), dataset, rows).Rows[0]; got[0] != got[1] {
+				t.Errorf("%s and %s: %v groups are counted, and %v are possible", first, second, got[0], got[1])
+			}
+		}
+	}
+	if t.Log(refused, "of", pairs, "were refused"); refused > pairs/4 {
+		t.Error("too many were refused")
 	}
 }

@@ -13,6 +13,8 @@ type formula struct {
 	reads  []int
 	key    int     // its position, or -1 for a condition
 	cycles []cycle // innermost first
+	// relates says that it only holds a row to a fact about the others. That raises no doubt about the row.
+	relates bool
 }
 
 // cycle is a part such as a remainder or a month, which expr.Node.Bound can't bound over a range. A variable stands in its place.

@@ -28,6 +28,9 @@ type gap struct {
 	bindsOwnRows bool
 	// isUnused says that no key or condition has asked about it.
 	isUnused bool
+	// isStated says that it is the lack of a match, and that a ban states it after all. statesNone says that one states what a count of 0 means.
+	isStated, statesNone bool
+	isTotal              bool
 	// unlessFirst is a further gap about a rank, which is unused if the rank may as well be 1.
 	unlessFirst *gap
 }
@@ -80,13 +83,17 @@ func (m *model) leaveOutTotal(total *tree.Expr, c *tree.Column) *gap {
 		g = m.leaveOut(input, terms...)
 		g.bindsOwnRows = true
 	}
-	for under := range input.Walk {
+	g.addNumbersOfRows()
+	g.isTotal, total.Bound.(*unknown).gap = true, g
+	return g
+}
+
+func (g *gap) addNumbersOfRows() {
+	for under := range g.relation.Walk {
 		if under.Op == tree.Table && !under.Table.IsUndated() {
 			g.columns[storedColumn{under.Table, howManyRows}] = true
 		}
 	}
-	total.Bound.(*unknown).gap = g
-	return g
 }
 
 func (g *gap) covers(read *tree.Relation) bool {
@@ -117,7 +124,9 @@ func (m *model) excuseFirstRanks(formulas []formula) {
 func (m *model) isInDoubt(p *Problem, top *row) bool {
 	read := slices.Clone(p.ofKeys)
 	for _, condition := range p.conditions {
-		read = append(read, condition.reads...)
+		if !condition.relates {
+			read = append(read, condition.reads...)
+		}
 	}
 	for _, index := range slices.Compact(slices.Sorted(slices.Values(read))) {
 		u := m.unknowns[index]
@@ -139,11 +148,12 @@ func (m *model) isInDoubt(p *Problem, top *row) bool {
 
 func (g *gap) restricts(u *unknown, needsSeveralRows bool) bool {
 	switch {
-	case g.isUnused || u.gap == g:
+	case g.isUnused || u.gap == g || g.isStated && (u.gap == nil || u.gap.isStated):
 		return false
 	case u.gap != nil:
+		onlyAsksForAny := g.isStated && u.gap.statesNone || g.statesNone && u.gap.isStated
 		for column := range u.gap.columns {
-			if g.columns[column] {
+			if g.columns[column] && (column.position != howManyRows || !onlyAsksForAny) {
 				return true
 			}
 		}
@@ -153,5 +163,5 @@ func (g *gap) restricts(u *unknown, needsSeveralRows bool) bool {
 	}
 	read := u.stored.Of
 	return g.columns[storedColumn{read.Table, u.stored.Position}] && (g.bindsOwnRows || !g.covers(read)) ||
-		needsSeveralRows && g.columns[storedColumn{read.Table, howManyRows}]
+		needsSeveralRows && g.isTotal && g.columns[storedColumn{read.Table, howManyRows}]
 }

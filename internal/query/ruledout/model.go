@@ -34,11 +34,13 @@ func (u *unknown) IsTimestamp() bool { return u.isTimestamp }
 
 type model struct {
 	days       day.Range
-	nulls      Nulls
+	reading    Reading
 	spend      func(steps int)
 	unknowns   []*unknown
 	conditions []*tree.Expr
 	gaps       []*gap
+	others     []*row                        // that aggregates have chosen
+	relating   map[*tree.Expr]bool           // the conditions that EachFactAlone lacks
 	ofPatient  map[*schema.Column]*tree.Expr // which are the same wherever a table of patients is read
 }
 
@@ -82,7 +84,7 @@ func (m *model) stored(c *tree.Column) *tree.Expr {
 		return known
 	}
 	start, end, lasts := table.Ends()
-	nullable := declared.Nullable || m.nulls == StoredNulls && (!lasts || position != start)
+	nullable := declared.Nullable || m.reading == StoredNulls && (!lasts || position != start)
 	u := unknown{first: declared.Min, last: declared.Min + int64(declared.Size()) - 1, nullable: nullable}
 	u.value = func(choice int64) expr.Value {
 		switch {
@@ -175,13 +177,15 @@ func (r *row) choose(relation *tree.Relation, when *tree.Expr) {
 		r.require(both(when, both(left, right)), r.all(relation.Conditions)...)
 	case relation.Op == tree.Join:
 		if r.choose(inputs[0], when); relation.Kind == tree.Anti {
-			r.ban(ban{r, inputs[1], when, func(other *row) *tree.Expr { return allOf(other.all(relation.Conditions)) }}, false, relation.Conditions...)
+			r.ban(ban{around: r, relation: inputs[1], when: when, test: func(other *row) *tree.Expr { return allOf(other.all(relation.Conditions)) }}, false, relation.Conditions...)
 			return
 		}
 		var found *tree.Expr
 		if relation.Kind == tree.Left || relation.Kind == tree.Mark {
 			found = r.flag()
-			matches = both(when, found)
+			if matches = both(when, found); r.reading != EachFactAlone && alwaysMatches(relation) {
+				r.require(when, found)
+			}
 		}
 		if relation.Kind == tree.Mark {
 			r.values[relation.Columns[0]] = ifExists(when, matches)
@@ -190,6 +194,12 @@ func (r *row) choose(relation *tree.Relation, when *tree.Expr) {
 		if r.require(matches, r.all(relation.Conditions)...); found != nil && !alwaysMatches(relation) {
 			g := r.leaveOutAbsence(inputs[1], relation.Conditions...)
 			g.isUnused, found.Bound.(*unknown).gap, r.unmatched[relation] = true, g, g
+			if r.reading != EachFactAlone {
+				g.addNumbersOfRows()
+				g.isStated = r.tryBan(ban{around: r, relation: inputs[1], when: both(when, operator("not", found)), of: g, test: func(other *row) *tree.Expr {
+					return both(allOf(other.all(relation.Conditions)), always)
+				}})
+			}
 			for under := range inputs[1].Walk {
 				r.unmatched[under] = g
 			}
@@ -310,6 +320,7 @@ func (r *row) aggregate(c *tree.Column, when *tree.Expr) *tree.Expr {
 		g := r.leaveOutTotal(count, c)
 		if mayHaveNoRow && c.Of.Op == tree.Group {
 			r.another(c, both(when, operator(">", count, number(0))))
+			g.statesNone = r.tryBan(r.banOfValues(c, both(when, operator("=", count, number(0)))))
 		} else if call.Text == "row_number" || call.Text == "rank" || call.Text == "dense_rank" {
 			r.banEarlier(c.Of.Inputs[0], call.Over.Partition, call.Over.Order, both(when, operator("<=", count, number(1))))
 			if len(call.Over.Order) > 0 && (call.Text != "row_number" || hasNoTies(c)) { // a later rank needs earlier values
@@ -356,7 +367,9 @@ func (r *row) aggregate(c *tree.Column, when *tree.Expr) *tree.Expr {
 	if len(call.Args) == 3 { // the default of LAG or LEAD
 		return &tree.Expr{Kind: syntax.Case, Args: []*tree.Expr{found, value, r.of(call.Args[2])}}
 	}
-	r.orderExtremes(c, value)
+	if r.orderExtremes(c, value); c.Of.Op == tree.Group && beyond[call.Text] != "" {
+		r.tryBan(r.banOfValues(c, both(both(when, found), operator("is null", value))))
+	}
 	return ifExists(found, value)
 }
 
@@ -399,6 +412,7 @@ func (r *row) another(c *tree.Column, when *tree.Expr) *row {
 		shared = c.Value.Over.Partition
 	}
 	other := r.newRow(r)
+	r.others = append(r.others, other)
 	for _, key := range shared {
 		if column := tree.ColumnOf(key); column != nil {
 			other.values[column] = r.column(column)
@@ -423,6 +437,8 @@ func operator(name string, args ...*tree.Expr) *tree.Expr {
 }
 
 func number(n int) *tree.Expr { return &tree.Expr{Kind: syntax.Number, Text: strconv.Itoa(n)} }
+
+var always = &tree.Expr{Kind: syntax.Boolean, Text: "true"}
 
 func nullLike(c *tree.Column) *tree.Expr { return expr.ComputedValue(expr.Null, c.Variable).Of(0) }
 

@@ -16,6 +16,10 @@ type ban struct {
 	relation *tree.Relation
 	when     *tree.Expr
 	test     func(*row) *tree.Expr
+	// of is the gap that it states, or nil. It is needed only if that is used.
+	of *gap
+	// relates says that it comes from tryBan.
+	relates bool
 }
 
 // steps returns the ban's relation, and those under it down to the first that does more than filter and compute.
@@ -29,7 +33,7 @@ func (b ban) steps() []*tree.Relation {
 
 // ban adds a ban whose test reads some terms. One that is on a join or a group, or that comes of another row than the chosen one, is left out.
 func (r *row) ban(b ban, onlyOrders bool, terms ...*tree.Expr) {
-	if steps := b.steps(); steps[len(steps)-1].Op == tree.Table && r.around == nil {
+	if r.canState(b) {
 		r.bans = append(r.bans, b)
 	} else if onlyOrders {
 		r.leaveOut(b.relation, terms...)
@@ -38,34 +42,67 @@ func (r *row) ban(b ban, onlyOrders bool, terms ...*tree.Expr) {
 	}
 }
 
-// applyBans holds the rows that have been chosen from stored tables to each ban on the same table.
+func (r *row) canState(b ban) bool {
+	steps := b.steps()
+	return steps[len(steps)-1].Op == tree.Table && r.around == nil
+}
+
+// tryBan adds a ban that only relates one fact to another, and reports whether it could.
+func (r *row) tryBan(b ban) bool {
+	if r.reading == EachFactAlone || !r.canState(b) {
+		return false
+	}
+	b.relates = true
+	r.bans = append(r.bans, b)
+	return true
+}
+
+// applyBans holds the rows that have been chosen from stored tables to each ban on the same table. Every fact that some row exists has chosen one,
+// and every fact that none does is a ban. So if those rows pass, a patient with just those makes all the facts true together.
 func (r *row) applyBans() {
 	for i := 0; i < len(r.bans); i++ { // a test may read a further MIN
-		b, steps := r.bans[i], r.bans[i].steps()
-		stored := steps[len(steps)-1]
-		for _, chosen := range r.tables {
-			if stored.Table != chosen.Table || stored == chosen {
-				continue
-			}
-			same := r.newRow(b.around)
-			same.copies = func(c *tree.Column) *tree.Expr { return r.column(chosen.Columns[slices.Index(stored.Columns, c)]) }
-			for _, step := range steps {
-				same.exists[step] = nil
-			}
-			passes := b.test(same)
-			for _, step := range steps {
-				passes = both(passes, allOf(same.all(step.Conditions)))
-			}
-			if passes != nil {
-				r.require(both(b.when, r.exists[chosen]), isNotTrue(passes))
+		b, rows := r.bans[i], []*row{r}
+		if b.of != nil && b.of.isUnused {
+			continue
+		} else if r.reading != EachFactAlone {
+			rows = append(rows, r.others...)
+		}
+		for _, held := range rows {
+			for _, chosen := range held.tables {
+				held.holdTo(b, chosen)
 			}
 		}
 	}
 }
 
+// holdTo requires that the row's choice from a table does not pass a ban's test.
+func (r *row) holdTo(b ban, chosen *tree.Relation) {
+	steps := b.steps()
+	stored := steps[len(steps)-1]
+	if stored.Table != chosen.Table || stored == chosen && (r.reading == EachFactAlone || b.of != nil && r == b.around) {
+		return
+	}
+	same := r.newRow(b.around)
+	same.copies = func(c *tree.Column) *tree.Expr { return r.column(chosen.Columns[slices.Index(stored.Columns, c)]) }
+	for _, step := range steps {
+		same.exists[step] = nil
+	}
+	passes := b.test(same)
+	for _, step := range steps {
+		passes = both(passes, allOf(same.all(step.Conditions)))
+	}
+	if passes != nil {
+		r.require(both(b.when, r.exists[chosen]), isNotTrue(passes))
+		r.relating[r.conditions[len(r.conditions)-1]] = b.relates || r.around != nil || stored == chosen
+	}
+}
+
+// beyond has the comparison that no value passes against each kind of extreme.
+var beyond = map[string]string{"min": "<", "bool_and": "<", "every": "<", "max": ">", "bool_or": ">"}
+
 // banBeyond says that no row of a group lies beyond its MIN or MAX, which BOOL_AND and BOOL_OR are too.
 func (r *row) banBeyond(c *tree.Column, extreme, when *tree.Expr) {
-	order := map[string]string{"min": "<", "bool_and": "<", "every": "<", "max": ">", "bool_or": ">"}[c.Value.Text]
+	order := beyond[c.Value.Text]
 	if order == "" || r.around != nil {
 		return
 	}
@@ -73,7 +110,7 @@ func (r *row) banBeyond(c *tree.Column, extreme, when *tree.Expr) {
 		return both(operator(order, other.of(c.Value.Args[0]), extreme), r.isAggregated(c, other))
 	}
 	if c.Of.Op == tree.Group {
-		r.ban(ban{r, c.Of.Inputs[0], when, isBeyond}, true, c.Value)
+		r.ban(ban{around: r, relation: c.Of.Inputs[0], when: when, test: isBeyond}, true, c.Value)
 	} else if over := c.Value.Over; over.From <= 0 && over.To >= 0 { // the frame has the row itself
 		r.require(when, isNotTrue(isBeyond(r)))
 	}
@@ -81,9 +118,17 @@ func (r *row) banBeyond(c *tree.Column, extreme, when *tree.Expr) {
 
 // banAll says that a group has no row from which an aggregate could take its value.
 func (r *row) banAll(c *tree.Column, when *tree.Expr) {
-	r.ban(ban{r, c.Of.Inputs[0], when, func(other *row) *tree.Expr {
-		return both(operator("not", operator("is null", other.of(c.Value.Args[0]))), r.isAggregated(c, other))
-	}}, false, c.Value)
+	r.ban(r.banOfValues(c, when), false, c.Value)
+}
+
+func (r *row) banOfValues(c *tree.Column, when *tree.Expr) ban {
+	return ban{around: r, relation: c.Of.Inputs[0], when: when, test: func(other *row) *tree.Expr {
+		hasValue := always
+		if len(c.Value.Args) > 0 {
+			hasValue = operator("not", operator("is null", other.of(c.Value.Args[0])))
+		}
+		return both(hasValue, r.isAggregated(c, other))
+	}}
 }
 
 // isAggregated tests whether another row is in this one's group, and passes an aggregate's FILTER.
@@ -102,7 +147,7 @@ func (r *row) banEarlier(input *tree.Relation, partition []*tree.Expr, order []s
 	if len(order) == 0 || r.around != nil {
 		return
 	}
-	r.ban(ban{r, input, when, func(other *row) *tree.Expr {
+	r.ban(ban{around: r, relation: input, when: when, test: func(other *row) *tree.Expr {
 		test := operator(map[bool]string{false: "<", true: ">"}[order[0].Descending], other.of(order[0].Expr), r.of(order[0].Expr))
 		for _, key := range partition {
 			test = both(test, operator("=", other.of(key), r.of(key)))

@@ -36,20 +36,29 @@ type Problem struct {
 // choices are those of an unknown from first to last.
 type choices struct{ first, last int64 }
 
-// Nulls says which columns may be NULL.
-type Nulls uint8
+// A Reading says how closely the model follows the rows.
+type Reading uint8
 
 const (
+	// EachFactAlone is that of sampler 5. It is like DeclaredNulls, but does not relate one fact about a patient's rows to another, as two EXISTS of one table.
+	EachFactAlone Reading = iota
 	// DeclaredNulls allows NULL only in a column that is nullable.
-	DeclaredNulls Nulls = iota
+	DeclaredNulls
 	// StoredNulls allows it wherever a load does, which is in any column but the start of a span.
 	StoredNulls
 )
 
+// HasFacts reports whether EachFactAlone can differ from DeclaredNulls.
+func HasFacts(a *tree.Aggregate) bool {
+	return a.Input.Find(func(r *tree.Relation) bool {
+		return r.Op == tree.Group || r.Op == tree.Window || r.Op == tree.Top || r.Op == tree.Join && (r.Kind == tree.Left || r.Kind == tree.Mark || r.Kind == tree.Anti)
+	}) != nil
+}
+
 // Problems returns those of an aggregate over some days, but for a key that is all alone with one column. Those with no key come last.
 // spend is told of all work, and may end it by a panic.
-func Problems(a *tree.Aggregate, days day.Range, nulls Nulls, spend func(steps int)) (problems []*Problem) {
-	m := &model{days: days, nulls: nulls, spend: spend, ofPatient: map[*schema.Column]*tree.Expr{}}
+func Problems(a *tree.Aggregate, days day.Range, reading Reading, spend func(steps int)) (problems []*Problem) {
+	m := &model{days: days, reading: reading, spend: spend, relating: map[*tree.Expr]bool{}, ofPatient: map[*schema.Column]*tree.Expr{}}
 	r := m.newRow(nil)
 	if r.choose(a.Input, nil); a.Select.Where != nil {
 		m.require(nil, r.of(a.Select.Where))
@@ -73,6 +82,7 @@ func Problems(a *tree.Aggregate, days day.Range, nulls Nulls, spend func(steps i
 	}
 	for _, condition := range m.conditions {
 		formulas = append(formulas, newFormula(binder.Condition(condition), -1, len(m.unknowns)))
+		formulas[len(formulas)-1].relates = m.relating[condition]
 	}
 	m.excuseFirstRanks(formulas)
 	for len(formulas) > 0 {
