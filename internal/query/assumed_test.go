@@ -141,6 +141,21 @@ func TestAnAnswerSaysWhenItTakesAnIDForOnePatients(t *testing.T) {
 	}
 }
 
+func TestAnIDThatIsAnotherTablesKeyHasTheNoteToo(t *testing.T) {
+	const columns = "day: {column: day}, rows_per_day: 1, columns: {visit: {type: id}}"
+	dataset := datasetOf("visits: {key: visit, " + columns + "}, labs: {" + columns + "}")
+	for sql, want := range map[string]bool{
+		"SELECT COUNT(DISTINCT visit) FROM visits":                        false,
+		"SELECT COUNT(DISTINCT visit) FROM labs":                          true,
+		"SELECT COUNT(*) FROM labs JOIN visits USING (visit)":             true,
+		"SELECT COUNT(*) FROM labs JOIN visits USING (patient_id, visit)": false,
+	} {
+		if notes := must(Prepare(must(Parse(sql)), dataset, year2026, hugeRho)).Notes; strings.Contains(fmt.Sprint(notes), "Each visit") != want {
+			t.Errorf("%s: got the notes %q", sql, notes)
+		}
+	}
+}
+
 func TestEmptyIDsAreNotAGroupForEachPatient(t *testing.T) {
 	dataset := eventsOf("visit: {type: id}")
 	rows := rowsOf(dataset, "1,7", "1,", "2,", "3,")

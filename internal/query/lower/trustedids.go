@@ -10,8 +10,10 @@ import (
 )
 
 // A load stops if patients share the values of an id that is not declared as shared. But it sees only its own rows, and release 0.6.0
-// did not look. So an answer says when it rests on an ID's belonging to one patient, unless the ID is a table's key.
+// did not look. So an answer says when it rests on an ID's belonging to one patient, unless it is its own table's key.
 // A key is unique only within each source, unless it is global. So the plan names it, and is refused if its table has several senders.
+
+const trustedNote = "Each %s is taken to belong to one patient, as the schema says. One that several patients have counts as several."
 
 // noteTrustedID notes each stored column that gives an ID its values. It refuses one whose table's key has the patient too.
 func (l *lowering) noteTrustedID(id *tree.Expr) {
@@ -34,8 +36,11 @@ func (l *lowering) noteTrustedID(id *tree.Expr) {
 					l.trustedKeys = append(l.trustedKeys, table)
 				}
 			}
+			if !hasKey(column.Name)(column.Of.Table) && l.rules.Has(expr.Sampler070) { // no load compares it with that key
+				l.note(trustedNote, column.Name)
+			}
 		case l.rules.Mends(expr.Sampler070):
-			l.note("Each %s is taken to belong to one patient, as the schema says. One that several patients have counts as several.", column.Name)
+			l.note(trustedNote, column.Name)
 		}
 	}
 }
