@@ -8,6 +8,7 @@ import (
 
 	"ration/internal/privacy"
 	"ration/internal/query"
+	"ration/internal/query/expr"
 	"ration/internal/schema"
 	"ration/internal/testing/clinic"
 	"ration/internal/testing/querytest"
@@ -46,6 +47,27 @@ func TestAnExcerptOfAnExactAnswerIsExact(t *testing.T) {
 			if want := data.Exactly(t, sql); err != nil || !reflect.DeepEqual(clinic.DecodeAnswer(excerpt).Rows, want.Rows) {
 				t.Errorf("%s gives %.300s and %v, not %v", sql, excerpt, err, want.Rows)
 			}
+		}
+	}
+}
+
+func TestAnExcerptHasTheStrayGroupsOfItsWholeAnswer(t *testing.T) {
+	const whole = "SELECT sex, stay > 5, COUNT(*), AVG(age) FROM visits GROUP BY 1, 2"
+	data, ask := withStrayNulls(querytest.Random(1, 40)), privacy.Ask{Rho: "0.01"}
+	paid := data.Plan(t, whole, ask)
+	older := must(query.Prepare(must(query.Parse(whole)).Under(expr.Sampler060), onlyOf(data.Table), data.Days, ask))
+	stored := querytest.Silenced(paid).Release(data.Scan(paid), clinic.SeedOf(1), nil)
+	if rows := len(clinic.DecodeAnswer(stored).Rows); rows <= older.Scan.Groups() || rows >= paid.Scan.Groups() {
+		t.Fatalf("some stray groups should be shown and some not, but there are %d rows", rows)
+	}
+	for _, sql := range []string{whole + " ORDER BY 3, 1, 2 LIMIT 8", "SELECT stay > 5, COUNT(*), AVG(age) FROM visits WHERE sex = 'F' GROUP BY 1"} {
+		plan := data.Plan(t, sql, ask)
+		excerpt, err := Excerpt(plan, querytest.Silenced(paid), stored)
+		if want := data.Exactly(t, sql); err != nil || !findsWhole(plan, paid) || !reflect.DeepEqual(clinic.DecodeAnswer(excerpt).Rows, want.Rows) {
+			t.Errorf("%s gives %.300s and %v, not %v", sql, excerpt, err, want.Rows)
+		}
+		if _, err := Excerpt(plan, older, older.Release(data.Scan(older), clinic.SeedOf(1), nil)); err == nil || findsWhole(plan, older) {
+			t.Errorf("%s is taken from an answer of sampler 5", sql)
 		}
 	}
 }
