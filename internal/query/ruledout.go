@@ -153,6 +153,8 @@ func (p *planner) searchGroups(keys []*expr.Node, reading ruledout.Reading, amon
 	for _, problem := range ruledout.Problems(p.statement.Aggregates[0], days, reading, spend) {
 		if *isDecided = problem.Keys == nil; !isDerived && problem.ReadsOneColumn() { // whose codes the planner has tried
 			continue
+		} else if isDerived && source.derived.RoundsKey && problem.IsOneFact() { // whose values can't be looked for, and which nothing else restricts
+			continue
 		} else if problem.IsInDoubt || isDerived && source.derived.RoundsKey && problem.Keys != nil {
 			return
 		}

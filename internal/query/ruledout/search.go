@@ -125,6 +125,11 @@ func (p *Problem) ReadsOneColumn() bool {
 	return len(p.ofKeys) == 1 && !slices.ContainsFunc(p.conditions, func(f formula) bool { return len(f.reads) > 1 })
 }
 
+// IsOneFact reports whether the problem is a key of a single unknown, which EachFactAlone would not search at all.
+func (p *Problem) IsOneFact() bool {
+	return !p.IsInDoubt && len(p.keys) == 1 && len(p.ofKeys) == 1 && !slices.ContainsFunc(p.conditions, func(f formula) bool { return !f.relates })
+}
+
 // Allowed reports, for each of some different lists of the keys' values, whether the conditions allow a row to have it.
 func (p *Problem) Allowed(groups [][]expr.Value) []bool {
 	p.allowAll()
