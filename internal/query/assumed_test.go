@@ -150,8 +150,12 @@ func TestAnIDThatIsAnotherTablesKeyHasTheNoteToo(t *testing.T) {
 		"SELECT COUNT(*) FROM labs JOIN visits USING (visit)":             true,
 		"SELECT COUNT(*) FROM labs JOIN visits USING (patient_id, visit)": false,
 	} {
-		if notes := must(Prepare(must(Parse(sql)), dataset, year2026, hugeRho)).Notes; strings.Contains(fmt.Sprint(notes), "Each visit") != want {
-			t.Errorf("%s: got the notes %q", sql, notes)
+		plan := must(Prepare(must(Parse(sql)), dataset, year2026, hugeRho))
+		if strings.Contains(fmt.Sprint(plan.Notes), "Each visit") != want {
+			t.Errorf("%s: got the notes %q", sql, plan.Notes)
+		}
+		if needsOneSender := plan.TrustedKeys != nil; needsOneSender != strings.Contains(sql, "DISTINCT") {
+			t.Errorf("%s: whether it needs one sender is %v", sql, needsOneSender)
 		}
 	}
 }

@@ -19,6 +19,9 @@
 
 **Fix.** A plan names the tables whose key it takes for one patient's. A new job is refused free if one of those has several senders, unless the schema says that the key is `global`. The refusal gives both remedies.
 
+A join such as `labs JOIN visits USING (visit_id)` still runs, with [its note](id-of-another-patient-has-no-note.md). It is an everyday query, and a result's author means its own patient's visit, and no stranger's at another hospital.
+Only sampler 6 names those tables, so nothing is refused until every node is upgraded.
+
 **Cost.** Such a dataset's steward must add that setting, or its analysts must name the patient too. Imported ATLAS cohorts always do.
 
 **Left.** Like `overlap: false`, the setting is the steward's word. And a job that waits for budget while the table's second sender first loads still runs, since stopping it would take planning every waiting job again after each load.

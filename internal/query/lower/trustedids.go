@@ -16,16 +16,17 @@ import (
 const trustedNote = "Each %s is taken to belong to one patient, as the schema says. One that several patients have counts as several."
 
 // noteTrustedID notes each stored column that gives an ID its values. It refuses one whose table's key has the patient too.
-func (l *lowering) noteTrustedID(id *tree.Expr) {
+// It reports whether one of them refers to another table's key.
+func (l *lowering) noteTrustedID(id *tree.Expr) (refers bool) {
 	for _, column := range identifiersOf(id) {
 		l.spend(1)
 		switch {
 		case column.Role != tree.ID:
 		case column.Value != nil:
-			l.noteTrustedID(column.Value)
+			refers = l.noteTrustedID(column.Value) || refers
 		case column.Of.Op == tree.Union:
 			for _, arm := range column.Of.Arms {
-				l.noteTrustedID(arm[column.Position])
+				refers = l.noteTrustedID(arm[column.Position]) || refers
 			}
 		case column.Of.Table.NumbersRowsOfEachPatient(column.Name) && l.rules.Mends(expr.Sampler070):
 			syntax.Refuse(syntax.CrossesPatients, id.Offset, "the key of %s says that patients can share a value of %s: join, group or count by %s too",
@@ -38,11 +39,13 @@ func (l *lowering) noteTrustedID(id *tree.Expr) {
 			}
 			if !hasKey(column.Name)(column.Of.Table) && l.rules.Has(expr.Sampler070) { // no load compares it with that key
 				l.note(trustedNote, column.Name)
+				refers = true
 			}
 		case l.rules.Mends(expr.Sampler070):
 			l.note(trustedNote, column.Name)
 		}
 	}
+	return refers
 }
 
 func hasKey(name string) func(*schema.Schema) bool {
@@ -65,8 +68,8 @@ func (l *lowering) noteTrustedJoins(equalities []*tree.Expr) {
 				known = append(known, identifiersOf(other))
 			}
 		}
-		if !l.closure(identifiersOf(equality.Args[0]), known).meets(identifiersOf(equality.Args[1])) {
-			l.noteTrustedID(equality)
+		if before := l.trustedKeys; !l.closure(identifiersOf(equality.Args[0]), known).meets(identifiersOf(equality.Args[1])) && l.noteTrustedID(equality) {
+			l.trustedKeys = before // a row that refers to a key means its own patient's, whoever else has that value
 		}
 	}
 }
