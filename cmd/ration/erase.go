@@ -127,6 +127,8 @@ func (r *erasureRun) await(ctx context.Context, cluster *client.Client, dataset 
 func printConsequences(w io.Writer, dataset string, outcome *client.ErasureOutcome) {
 	const totals = "shared tables and reusable answers"
 	switch {
+	case outcome.Totals == apitypes.TotalsUnchanged:
+		fmt.Fprintf(w, "This names nobody new, so %s stay as they are.\n", totals)
 	case outcome.MostListed == nil:
 		fmt.Fprintf(w, "This ends all %s. To keep them through later erasures of few patients: ration dataset shared-tables %s --after-erasure keep\n", totals, dataset)
 	case outcome.Totals == apitypes.AllTotalsEnd:

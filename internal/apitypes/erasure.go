@@ -60,10 +60,10 @@ type ErasureOutcome struct {
 
 	Rows []MovedRows `json:"rows,omitempty" doc:"One for each table, if some pair is new."`
 
-	Totals      Totals    `json:"totals" enum:"suspended,stay,older_end,all_end" doc:"What becomes of the shared tables and reusable answers that were paid for earlier."`
+	Totals      Totals    `json:"totals" enum:"unchanged,suspended,stay,older_end,all_end" doc:"What becomes of the shared tables and reusable answers that were paid for earlier."`
 	EndedBefore time.Time `json:"ended_before,omitzero" doc:"With older_end: those that were paid for before this time end."`
 	Listed      int       `json:"listed" doc:"The patients and pairs that count against most_listed: those since the oldest totals that stay, or else this erasure's."`
-	MostListed  *int      `json:"most_listed,omitempty" doc:"1% of a noisy lower bound on the patients. It is absent if this erasure ends all totals whatever its size."`
+	MostListed  *int      `json:"most_listed,omitempty" doc:"1% of a noisy lower bound on the patients. It is absent if this erasure names nobody new, or ends all totals whatever its size."`
 }
 
 // MovedRows counts the rows of a table that merged IDs had. A span counts once for each of its years.
@@ -78,6 +78,7 @@ type Totals string
 
 // The outcomes.
 const (
+	TotalsUnchanged Totals = "unchanged" // it names nobody new
 	TotalsSuspended Totals = "suspended"
 	TotalsStay      Totals = "stay"
 	OlderTotalsEnd  Totals = "older_end"

@@ -269,6 +269,8 @@ func (c *chooser) leaveOutRepeats(of day.Day, free int, tally *Tally) {
 	c.noteRepeatedSpans(tally)
 	c.staying, c.rivals = slices.DeleteFunc(c.staying, row.isPaired), slices.DeleteFunc(c.rivals, row.isPaired)
 	switch {
+	case of == Undated && c.load.Source != 0 && len(c.staying) > 0 && c.staying[0].source() == 0:
+		tally.Unsure += c.countUnlikeUnnamed()
 	case !slices.ContainsFunc(c.rivals, func(r row) bool { return r.key() == 0 }):
 		tally.Unsure += pairOff(c.staying, c.rivals, nil)
 	case c.load.Kind == Append && c.load.Table.Unit.RowsPerDay > 1:

@@ -97,6 +97,8 @@ type contest struct {
 	// positions has the sent row with the highest rank, by its patient's number. It is empty if no row came under an old ID.
 	positions map[uint32]int
 	losers    RowSet // the sent rows that are left out
+	// undeleted counts the rows with no source that a source's deletion would remove if they were its own, and that have another key.
+	undeleted int
 }
 
 func (a *applier) newContest(sent DayRows, stored openDay) *contest {
@@ -128,8 +130,12 @@ func (c *contest) settle(stored openDay) openDay {
 		key, sentKey := at(rows.Keys, i), at(c.sent.Keys, position)
 		isOwn, wins := at(rows.Sources, i) == c.load.Source || c.load.Kind == ReplaceAll, c.load.Ranks.Compare(sentKey, key) > 0
 		switch kind := c.load.Kind; {
-		case !isSent || !isOwn || key == sentKey || key == 0:
+		case !isSent || key == sentKey || key == 0:
 		case kind == Delete && IsOldIDsKey(sentKey): // a sender may delete the record that it has merged away
+		case !isOwn:
+			if kind == Delete && wins && at(rows.Sources, i) == 0 {
+				c.undeleted++
+			}
 		case kind == Replace || kind == ReplaceAll || kind.GoesByKey() && wins:
 			rows.Keys[i] = sentKey
 		case wins:

@@ -66,17 +66,17 @@ func (s *State) FindUnreached(load Load, tallies []Tally, files Files) (_ *Unrea
 	if load.Kind.Withdraws() || !load.Table.DeclaresKey() && !load.Kind.GoesByKey() { // in a table of patients, no other row can count twice
 		return nil, nil
 	}
-	if found, err := s.findRekeyed(load, files); found != nil || err != nil {
-		return found, err
-	}
 	k := &keySearch{chooser: newChooser(load, nil), files: files, tallies: tallies, ownRows: map[day.Day]int{}}
+	if k.found, err = s.findRekeyed(load, files); k.found != nil && k.found.IsOwn || err != nil {
+		return k.found, err
+	}
 	for key, part := range s.parts {
 		if key.table == load.Table.Position && k.daysToSearch(part) != 0 {
 			k.parts = append(k.parts, part)
 		}
 	}
 	if len(k.parts) == 0 {
-		return nil, nil
+		return k.found, nil
 	}
 	slices.SortFunc(k.parts, func(a, b *Part) int { return cmp.Compare(b.run, a.run) })
 	if k.state, err = s.readPatients(files); err != nil {

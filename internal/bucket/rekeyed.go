@@ -17,8 +17,8 @@ type likeKey struct {
 	values uint64
 }
 
-// findRekeyed looks for a stored row of its source that one of its rows may be meant to repeat, correct or delete, and doesn't.
-func (s *State) findRekeyed(load Load, files Files) (_ *Unreached, err error) {
+// findRekeyed looks for a stored row of its sender's that one of its rows may be meant to repeat, correct or delete, and doesn't.
+func (s *State) findRekeyed(load Load, files Files) (found *Unreached, err error) {
 	table := load.Table
 	if load.WasMerged == nil || !table.DeclaresKey() || !slices.Contains(table.KeyNames(), table.Unit.Column) {
 		return nil, nil
@@ -67,26 +67,29 @@ func (s *State) findRekeyed(load Load, files Files) (_ *Unreached, err error) {
 		return nil, err
 	}
 	var suspects []Unreached
-	isStored := map[uint64]bool{}
+	isStored, isOwnKey := map[uint64]bool{}, map[uint64]bool{}
 	err = a.eachStoredRow(isSought, func(of day.Day, r row) {
-		if r.source() != load.Source || r.key() == 0 {
+		isOwn := r.source() == load.Source
+		if !k.mayHaveSent(r.source()) || r.key() == 0 {
 			return
 		}
-		isStored[r.key()] = true
+		isStored[r.key()], isOwnKey[r.key()] = true, isOwnKey[r.key()] || isOwn
 		for _, sent := range sought[likeKeyOf(r.number(), of, r)] {
 			// A replacement removes the rows of its days, and has no flag to say that a row is a further one.
 			if !replaces || !load.Days.Contains(of) && sent.values == k.valuesHash(r) {
-				suspects = append(suspects, Unreached{Day: of, SentDay: sent.day, Key: sent.key, IsOwn: true, IsRekeyed: true})
+				suspects = append(suspects, Unreached{Day: of, SentDay: sent.day, Key: sent.key, IsOwn: isOwn, IsRekeyed: isOwn})
 			}
 		}
 	})
 	if err != nil {
 		return nil, err
 	}
-	if i := slices.IndexFunc(suspects, func(suspect Unreached) bool { return !isStored[suspect.Key] }); i >= 0 {
-		return &suspects[i], nil
+	for _, suspect := range suspects {
+		if !isStored[suspect.Key] || suspect.IsOwn && !isOwnKey[suspect.Key] {
+			found = found.Or(&suspect)
+		}
 	}
-	return nil, nil
+	return found, nil
 }
 
 func keyHasDay(table *schema.Schema) bool {

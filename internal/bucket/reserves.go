@@ -39,6 +39,7 @@ func (a *applier) storePatients(e *editor, before openDay, sent DayRows, numbers
 	shown, waiting := contest.settle(before), contest.settle(reserved)
 	numbers = contest.withoutLosers(numbers)
 	shown, _ = a.chooser.choose(shown, sent, numbers, tally)
+	tally.Unsure += contest.undeleted
 	tally.Erased, tally.Repeated = tally.Erased-contest.losers.Len(), tally.Repeated+int64(contest.losers.Len())
 	switch {
 	case a.load.Kind != ReplaceAll:
@@ -86,6 +87,16 @@ func (a *applier) chooseReserves(before openDay, sent DayRows, numbers []uint32,
 	tally.Unsure, tally.Changed, tally.Removed = tally.Unsure+own.Unsure, tally.Changed+own.Changed, tally.Removed+own.Removed
 	tally.Blanked, tally.Wiped, tally.GoneBySource = own.Blanked, own.Wiped, own.GoneBySource
 	return after
+}
+
+// countUnlikeUnnamed counts a source's rows of a patient that would wait behind another, with no source. It goes by no key, since a merge changes those.
+func (c *chooser) countUnlikeUnnamed() (count int) {
+	for _, sent := range c.rivals {
+		if slices.ContainsFunc(c.visitColumns, func(column int) bool { return sent.value(column) != c.staying[0].value(column) }) {
+			count++
+		}
+	}
+	return count
 }
 
 // promote shows, for each patient who has only reserves, the one whose source was named first.

@@ -44,6 +44,8 @@ const (
 	AllowsFewer
 	// KeepsRekeyed is a steward's word that an append's rows are further ones, though a merged ID has their keys. Only a trial reads it. It needs release 0.7.0.
 	KeepsRekeyed
+	// RepeatsErasure says that an erasure names nobody new, so that no paid total counts its patients. Only the catalog reads it. It needs release 0.7.0.
+	RepeatsErasure
 
 	knownRules = 1<<iota - 1
 )

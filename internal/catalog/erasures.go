@@ -19,8 +19,8 @@ const MostListedPercent = 1
 
 // Erasures says which of a dataset's paid totals its erasures have ended. A merge is an erasure too.
 type Erasures struct {
-	// Last is the version of the last one, or 0.
-	Last uint64
+	// Last is the version of the last one, or 0. It passes over those that named nobody new, of which repeated is the last.
+	Last, repeated uint64
 	// Horizon is that of the last whose earlier totals are ended for good, or 0. It never falls.
 	Horizon uint64
 	// spared has, in order, each that ended no total merely by taking place. Older Views share it.
@@ -186,6 +186,11 @@ func (d *Dataset) Orders() []*budget.Order {
 
 // HasErasedSince reports whether patients were erased or merged after a version.
 func (d *Dataset) HasErasedSince(version uint64) bool { return d.Erasures.Last > version }
+
+// hasListedSince is HasErasedSince, also for patients who were erased already.
+func (d *Dataset) hasListedSince(version uint64) bool {
+	return max(d.Erasures.Last, d.Erasures.repeated) > version
+}
 
 // HasEndedTotals reports whether erasures have put out of use a shared table or an answer that read the data of a version.
 func (d *Dataset) HasEndedTotals(read uint64) bool { return read < d.OldestTotals() }

@@ -214,7 +214,7 @@ func (d *Dataset) declareIDs(version uint64, change *catalogpb.DeclareIDs, isStr
 // checkEarlyErasure refuses senders of whom none has the shared IDs, if patients were erased under those before any sender was known.
 func (d *Dataset) checkEarlyErasure(next map[string]sender) error {
 	before, after := Senders{known: d.Senders.known}, Senders{known: next}
-	cameFirst := func(known sender) bool { return d.HasErasedSince(known.declared) }
+	cameFirst := func(known sender) bool { return d.hasListedSince(known.declared) }
 	if !d.HasErasedSince(0) || before.HasOnlyOwnIDs() || !after.HasOnlyOwnIDs() || slices.ContainsFunc(slices.Collect(maps.Values(before.known)), cameFirst) {
 		return nil
 	}
@@ -239,7 +239,7 @@ func (d *Dataset) checkMovable(known sender) error {
 	switch {
 	case known.hasSent:
 		return refuse(CodeInvalid, "%s has sent rows, so its patients can't be given other IDs; leave it as it is, and declare the other sources", known.name)
-	case known.declared != 0 && d.HasErasedSince(known.declared):
+	case known.declared != 0 && d.hasListedSince(known.declared):
 		return refuse(CodeInvalid, "patients were erased since %s was declared, and under other IDs they would come back; give the sender another name", known.name)
 	}
 	for key, other := range d.Senders.known {

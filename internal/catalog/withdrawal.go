@@ -19,7 +19,11 @@ var withdrawalNames = map[bucket.Kind]string{bucket.Erase: "erase", bucket.Retir
 func (d *Dataset) noteWithdrawal(load Load, listing Listing) {
 	switch load.Kind {
 	case bucket.Erase:
-		d.Withdrawn, d.Erasures = load.Version, d.Erasures.With(listing, load.Version, time.UnixMilli(load.unixMillis))
+		if d.Withdrawn = load.Version; load.Rules&bucket.RepeatsErasure != 0 {
+			d.Erasures.repeated = load.Version
+			return
+		}
+		d.Erasures = d.Erasures.With(listing, load.Version, time.UnixMilli(load.unixMillis))
 		d.Aliases = d.Aliases.With(listing.Merged, load.Version, load.Rules&bucket.CarriesHistory != 0)
 		d.recordDrops(listing.Drops)
 		d.followChoice(load.Version)

@@ -59,8 +59,8 @@ func TestPaidTotalsOutliveErasuresOfUpToAHundredthOfThePatients(t *testing.T) {
 		}
 	}
 	c.Run("dataset", "shared-tables", "clinic", "--after-erasure", "keep")
-	c.prints("stay in use, with a note. Patients and pairs that the oldest will have outlived: 4 of at most 10", erase(1, 4)...)
-	c.prints("outlived: 6 of", erase(1, 6)...)
+	c.prints("names nobody new", erase(1, 4)...)
+	c.prints("stay in use, with a note. Patients and pairs that the oldest will have outlived: 6 of at most 10", erase(1, 6)...)
 	jobs = append(jobs, c.asks(patients, "[[1050]] free, with the note"), c.asks(countByCode, "[[A 1050] [B 0] [<nil> 0]] free, with the note"),
 		c.asks(top+" ORDER BY 2 DESC LIMIT 1", "[[A 1050]] free, with the note"), c.asks(visitsAndPatients+" WHERE code = 'A'", "[[1044 1044]] paid"))
 	noted := c.stored(jobs[3].ID)
@@ -103,6 +103,8 @@ func TestPaidTotalsThatCountErasedPatientsEndForGood(t *testing.T) {
 	c.asks(patients, "[[20]] paid")
 	c.Run(erase(1, 1)...)
 	c.asks(patients, "[[19]] paid")
+	c.Run(erase(1, 1)...)
+	c.asks(patients, "[[19]] free")
 
 	c.Run(choose("keep")...)
 	c.Run(erase(2, 2)...)

@@ -148,7 +148,7 @@ func (e *erasure) plan(ctx context.Context, store Store, view *catalog.View, dat
 	maps.DeleteFunc(listed, func(patient uint64, _ bool) bool { return wasErased[patient] })
 	e.outcome.Erased, e.outcome.AlreadyErased = len(listed), e.outcome.Erased-len(listed)
 	e.planMerges(pairs, found, func(patient uint64) bool { return listed[patient] || wasErased[patient] })
-	e.planTotals(dataset, pairs.stated, noisyPatients)
+	e.planTotals(view, dataset, pairs.stated, noisyPatients)
 	return nil
 }
 
@@ -175,12 +175,16 @@ func (e *erasure) planMerges(pairs *pairing, found []bucket.Findings, isErased f
 }
 
 // planTotals works out what becomes of the dataset's shared tables and reusable answers.
-func (e *erasure) planTotals(dataset *catalog.Dataset, merged []catalog.Pair, noisyPatients int) {
+func (e *erasure) planTotals(view *catalog.View, dataset *catalog.Dataset, merged []catalog.Pair, noisyPatients int) {
 	e.listing = &catalog.Listing{
 		SparesTotals: dataset.Settings.GetSharing().GetSurvivesErasures(), Merged: merged,
 		Listed: e.outcome.Erased + e.outcome.Merged, MostListed: max(0, noisyPatients) * catalog.MostListedPercent / 100,
 	}
 	if !e.listing.SparesTotals {
+		return
+	}
+	if e.listing.Listed == 0 && e.rows == nil && view.Allows(catalog.Release070) {
+		e.outcome.Totals = apitypes.TotalsUnchanged
 		return
 	}
 	after := dataset.Erasures.With(*e.listing, math.MaxInt64, time.Time{})
@@ -202,6 +206,9 @@ func (e *erasure) addTo(ctx context.Context, load *catalog.Load, store Store, da
 	if load.Rules = bucket.DrawsRoom; e.rows != nil {
 		load.Rules |= bucket.Merges | bucket.CarriesHistory
 		rand.Read(load.Seed[:])
+	}
+	if e.outcome.Totals == apitypes.TotalsUnchanged {
+		load.Rules |= bucket.RepeatsErasure
 	}
 	if e.request.Restore {
 		load.Restore = bucket.RestoreAll

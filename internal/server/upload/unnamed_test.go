@@ -2,6 +2,7 @@ package upload_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -128,4 +129,64 @@ func TestATokenStopsAtDaysThatAStewardHasEmptied(t *testing.T) {
 	c.useSourcesToken()
 	c.options = load.Options{}
 	c.wouldRemove(c.loadDay(first+1, false, visits(first+1, 1, 9, 1)))
+}
+
+func TestANamedFeedsChangeOfAPatientStopsUntilItsRowsAreHandedOver(t *testing.T) {
+	t.Parallel()
+	for _, isMerged := range []bool{false, true} {
+		for _, named := range []load.Options{{}, {Correct: true}} {
+			c, store := newMemoryCluster(t, membersWith(`{one_row_per: patient, columns: {n: {type: integer, min: 1, max: 9}}}, others: {day: {column: date}, rows_per_day: 1}`))
+			c.header, named.Source = "id,n", "north"
+			send := func(options load.Options, rows ...string) error {
+				options.Table, options.Undated = "members", true
+				_, err := load.File(t.Context(), c.client, "members", c.write(append(rows, "")), options)
+				c.check(store.catchUp(c.members(), true))
+				return err
+			}
+			shown := func() string {
+				return fmt.Sprint(slices.Sorted(slices.Values(slices.Concat(store.rows(c, day.Undated).Values...))))
+			}
+			c.check(send(load.Options{}, map[bool]string{false: "1,1", true: "7,1"}[isMerged], "2,2"))
+			if isMerged {
+				c.mergeMembers("7,1")
+				c.check(store.catchUp(c.members(), true))
+			}
+			c.check(send(named, "1,1", "2,2", "3,3"))
+			c.stopsAsUnsure("hand them over", send(named, "1,4", "2,2", "3,3"))
+
+			c.stopsAsUnsure("only one of the two loads", send(load.Options{Source: "north", Delete: true}, "1,4"))
+
+			waiting := named
+			waiting.Repeats = load.SkipRepeats
+			c.check(send(waiting, "1,4", "2,2", "3,3"))
+			c.equal(shown(), "[1 2 3]")
+			c.check(send(load.Options{Delete: true, Repeats: load.SkipRepeats}, "1,4", "2,2", "3,3"))
+			c.equal(shown(), "[2 3 4]")
+			c.check(send(named, "1,4", "2,5", "3,3"))
+			c.equal(shown(), "[3 4 5]")
+		}
+	}
+}
+
+func TestANamedFeedFindsItsUnnamedRowUnderAMergedID(t *testing.T) {
+	t.Parallel()
+	for _, named := range []load.Options{{}, {Correct: true}, {Append: true}} {
+		c, store := newMemoryCluster(t, membersWith(`{day: {column: date}, rows_per_day: 2, key: [id, visit],
+			columns: {n: {type: integer, min: 1, max: 9}, visit: {type: integer, min: 1, max: 9}}}`))
+		c.header, named.Source = "id,date,n,visit", "north"
+		send := func(options load.Options, of day.Day, patient, visit int) error {
+			options.From, options.To = of, of
+			_, err := load.File(t.Context(), c.client, "members", c.write([]string{fmt.Sprintf("%d,%s,1,%d", patient, of, visit), ""}), options)
+			c.check(store.catchUp(c.members(), true))
+			return err
+		}
+		c.check(send(load.Options{}, first, 7, 1))
+		c.mergeMembers("7,1")
+		c.check(store.catchUp(c.members(), true))
+		c.stopsAsUnsure("only one of the two loads", send(named, first+1, 1, 1))
+		c.check(send(named, first+1, 1, 2))
+		named.Repeats = load.SkipRepeats
+		c.check(send(named, first+2, 1, 1))
+		c.stopsAsUnsure("which would stay; to change that row", send(named, first+3, 1, 2))
+	}
 }

@@ -1,0 +1,20 @@
+# A feed that had taken a name missed its own older rows
+
+**Found by** a tester of the clients. Release 0.6.0 has the first.
+
+| It showed as | Cause |
+|---|---|
+| The feed's whole table corrected 100 patients' sex, with exit 0, and no answer ever changed. | The new rows waited behind the feed's unnamed ones. The guard took a row that waits for a repeat. |
+| After a merge, it moved 10 visits under the kept IDs, and they counted as 20. | The search for a row under the other ID's key looked only at the source's own. |
+| After a merge, its `--delete` of a patient's kept ID left the unnamed row. I found this one by looking for the same mistake. | The row's key was the old ID's, and ranks were compared only within a source. |
+
+**The rule.** A row with no source may be any sender's. So whatever would change a source's own row stops at an unnamed one, unless a flag says whose that is.
+The other comparisons already kept it: repeats, keys, overlapping spans, rows that are lacking, and rows that an update reads anew.
+
+**Fix.** Those three now keep it too. The stop in a table of patients names two commands that hand the table over, with no moment at which a patient has no row.
+
+**Cost.** A second sender whose patients differ from the unnamed ones must say `--beside-unnamed`, as in every other table.
+
+**Not changed.** An unnamed row that itself waits behind a third source's is not compared. If that source's row goes, the unnamed one is shown first.
+
+**Tests.** `TestANamedFeedsChangeOfAPatientStopsUntilItsRowsAreHandedOver`, which follows the advice, and `TestANamedFeedFindsItsUnnamedRowUnderAMergedID`.
