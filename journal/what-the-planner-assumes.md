@@ -28,7 +28,7 @@ and refuses a statement of over 262,144. The binder's own limits are lower. `Tes
 
 ## What stays wrong
 
-`TestKnownAnswersThatDifferFromPostgreSQLs` shows the first four.
+`TestKnownAnswersThatDifferFromPostgreSQLs` shows the first four, and [a count of different results](bugs/outer-mean-counts-impossible-flags.md).
 
 **A real end from `max` on counts as open, and two such ends tie.** The stored code is the same for both, so no query can tell them apart: any answer is wrong for one of two
 files. A code of its own would not help, since the date is still lost, as any clamped value is. That leaves refusal, [which is done where `max` is near](open-ends.md#real-ends-from-max-on).

@@ -420,6 +420,10 @@ func TestKnownAnswersThatDifferFromPostgreSQLs(t *testing.T) {
 			datasetOf("t: {day: {column: day}, rows_per_day: 1, columns: {x: {type: boolean}}}"), "1,true",
 			"SELECT COUNT(*), SUM(n) FROM (SELECT a.x = b.x, COUNT(*) n FROM t a JOIN t b USING (patient_id, day) GROUP BY 1) s", "[[1 1]]",
 		},
+		"an outer count has a group for one more result than there are": {
+			eventsOf("x: {type: integer, min: 0, max: 9}"), "1,1",
+			"SELECT MAX(d), COUNT(*) > 0, SUM(n) FROM (SELECT d, COUNT(*) n FROM (SELECT COUNT(DISTINCT x / 10) d FROM t GROUP BY patient_id) p GROUP BY 1) s", "[[1 true 1]]",
+		},
 		"a total rounds each quotient": {
 			eventsOf("x: {type: integer, min: 1, max: 99}"), "1,97",
 			"SELECT SUM(share) * 97 FROM (SELECT 1.0 / SUM(x) share FROM t GROUP BY patient_id) s", "[[1]]",

@@ -21,7 +21,7 @@ func (p *planner) findRuledOut(keys []*expr.Node, onlyNull map[int]int) {
 		return
 	}
 	unnamed := p.ruleOutGroups(keys)
-	if more := p.unnamedGroupsOfOneColumn(keys, onlyNull); more != nil && p.rules.Mends(expr.Sampler070) {
+	if more := slices.Concat(p.unnamedGroupsOfOneColumn(keys, onlyNull), p.groupsOfRepeatedKeys(keys)); len(more) > 0 && p.rules.Mends(expr.Sampler070) {
 		unnamed = slices.Compact(slices.Sorted(slices.Values(append(unnamed, more...))))
 	}
 	p.listIfOccupied(unnamed)
@@ -57,8 +57,7 @@ func (p *planner) ruleOutGroups(keys []*expr.Node) (unnamed []int) {
 		}
 	}
 	if !isDecided {
-		syntax.Refuse(syntax.TooComplex, p.statement.Aggregates[0].Select.GroupBy[0].Offset, "the outer query would count empty groups too, and it is too hard to tell which groups the conditions allow: "+
-			"test the keys themselves in WHERE, group more coarsely, or select the groups and combine them yourself")
+		p.refuseUndecided()
 	}
 	p.result.RuledOut = ruledOut
 	for group, isOut := range ruledOut {
@@ -68,6 +67,32 @@ func (p *planner) ruleOutGroups(keys []*expr.Node) (unnamed []int) {
 	}
 	refuseNoRows(nil)
 	return nil
+}
+
+func (p *planner) refuseUndecided() {
+	syntax.Refuse(syntax.TooComplex, p.statement.Aggregates[0].Select.GroupBy[0].Offset, "the outer query would count empty groups too, and it is too hard to tell which groups the conditions allow: "+
+		"test the keys themselves in WHERE, group more coarsely, or select the groups and combine them yourself")
+}
+
+// groupsOfRepeatedKeys returns those that only two rows with one value of their table's key can fill.
+func (p *planner) groupsOfRepeatedKeys(keys []*expr.Node) (groups []int) {
+	if _, isDerived := p.source.(*derivedRows); !isDerived {
+		return nil
+	}
+	before, allowed := p.pauser.total, make([]bool, p.Scan.Groups())
+	for group := range allowed {
+		allowed[group] = p.result.RuledOut == nil || !p.result.RuledOut[group]
+	}
+	repeated, isDecided := p.ruledOutAmong(keys, ruledout.UniqueKeys, allowed)
+	if p.pauser.total = before; !isDecided && p.rules.Mends(expr.Sampler070) {
+		p.refuseUndecided()
+	}
+	for group, isOut := range repeated {
+		if isOut {
+			groups = append(groups, group)
+		}
+	}
+	return groups
 }
 
 // unnamedGroupsOfOneColumn finds those among the keys that searchGroups skips. The planner has tried each code of their column, so this takes no search.
@@ -92,7 +117,7 @@ func (p *planner) unnamedGroupsOfOneColumn(keys []*expr.Node, onlyNull map[int]i
 	return groups
 }
 
-const occupiedNote = "A group that only empty values reach, and that has no label of its own, counts only if its rows stand clear of the noise."
+const occupiedNote = "A group that only a repeated key reaches, or only empty values that have no label of their own, counts only if its rows stand clear of the noise."
 
 // listIfOccupied lets a noisy count decide whether the outer query sees each of some groups. Such a group is usually empty, and then spoils a mean.
 func (p *planner) listIfOccupied(groups []int) {
@@ -101,7 +126,7 @@ func (p *planner) listIfOccupied(groups []int) {
 	}
 	count := slices.IndexFunc(p.binding.aggregates, func(a aggregate) bool { return a.Kind == answer.Count && a.argument == nil && a.filter == nil })
 	if count < 0 {
-		syntax.Refuse(syntax.TooComplex, p.statement.Aggregates[0].Select.GroupBy[0].Offset, "only empty values can give some combination of these keys, "+
+		syntax.Refuse(syntax.TooComplex, p.statement.Aggregates[0].Select.GroupBy[0].Offset, "only empty values or a table's repeated key can give some combination of these keys, "+
 			"and with no count the outer query can't tell whether that group has rows: add IS NOT NULL tests to WHERE, or give empty values a label of their own")
 	}
 	p.result.IfOccupied = answer.IfOccupied{Groups: groups, Count: count}

@@ -279,3 +279,27 @@ func TestAnOuterQueryCountsNoImpossiblePairOfFactsAboutAPatient(t *testing.T) {
 		t.Error("too many were refused")
 	}
 }
+
+func TestAnOuterQueryCountsNoGroupThatTakesARepeatedKeyOrMoreValuesThanThereAre(t *testing.T) {
+	dataset := datasetOf("t: {day: {column: day}, rows_per_day: 3, key: visit, columns: {visit: {type: id}, x: {type: boolean}, n: {type: integer, min: 1, max: 3}}}")
+	rows := []string{"1,1,true,1", "1,2,false,2", "1,3,true,3", "2,4,true,1", "2,5,true,2", "3,6,true,1", "4,7,,"}
+	const pairs = "FROM t a JOIN t b USING (visit) WHERE a.n > 0 GROUP BY a.n, b.n"
+	groupsOf := func(tail string, lines ...string) string {
+		plan := must(Prepare(must(Parse("SELECT COUNT(*), COUNT(*) FILTER (WHERE c > 0) FROM (SELECT COUNT(*) c "+tail+") s")), dataset, year2026, hugeRho))
+		return fmt.Sprint(runExactly(plan, dataset, rowsOf(dataset, lines...)).Rows[0])
+	}
+	for tail, want := range map[string]string{
+		pairs: "[3 3]",
+		"FROM (SELECT MIN(n) l, MAX(n) h FROM t WHERE n > 0 GROUP BY visit) v GROUP BY l, h": "[3 3]",
+		"FROM (SELECT COUNT(DISTINCT x) d FROM t GROUP BY patient_id) p GROUP BY d":          "[3 3]",
+		"FROM (SELECT COUNT(DISTINCT n > 1) d FROM t GROUP BY patient_id) p GROUP BY d":      "[3 3]",
+		"FROM (SELECT COUNT(DISTINCT n) d FROM t GROUP BY patient_id) p GROUP BY d":          "[4 4]",
+	} {
+		if got := groupsOf(tail, rows...); got != want {
+			t.Errorf("%s: got %s, want %s", tail, got, want)
+		}
+	}
+	if got := groupsOf(pairs, append(rows, "3,6,true,2")...); got != "[5 5]" {
+		t.Errorf("with a repeated key, got %s", got)
+	}
+}

@@ -21,3 +21,7 @@ The lack of a match in a join can't be a ban, and is refused beside another such
 **Cost.** Such a query is searched once more. Two of the 78 pairs are newly refused, and both were wrong. Two `EXISTS` of one column were refused, and now run. The limits on a patient are still left out.
 
 **Test.** `TestAnOuterQueryCountsNoImpossiblePairOfFactsAboutAPatient` in `internal/query`.
+
+**Two more forms.** A count of different Booleans or numbers could be one more than there are, since its domain has room for NULL. It is now bounded, as a category's was. That of another computed value is not.
+And a self-join by a table's key counted pairs of different values. Two sources, or a steward, can repeat a key, so those groups can't be ruled out. A further search finds them, and they count only if their rows stand clear of the noise.
+`TestAnOuterQueryCountsNoGroupThatTakesARepeatedKeyOrMoreValuesThanThereAre` counted 9 groups for 3 without that.

@@ -84,7 +84,7 @@ func (m *model) stored(c *tree.Column) *tree.Expr {
 		return known
 	}
 	start, end, lasts := table.Ends()
-	nullable := declared.Nullable || m.reading == StoredNulls && (!lasts || position != start)
+	nullable := declared.Nullable || m.reading >= StoredNulls && (!lasts || position != start)
 	u := unknown{first: declared.Min, last: declared.Min + int64(declared.Size()) - 1, nullable: nullable}
 	u.value = func(choice int64) expr.Value {
 		switch {
@@ -328,8 +328,8 @@ func (r *row) aggregate(c *tree.Column, when *tree.Expr) *tree.Expr {
 				g.unlessFirst.bindsOwnRows = true
 			}
 		}
-		if counted := categoryCounted(call); counted != nil {
-			r.require(when, operator("<=", count, number(len(counted.Values))))
+		if most, isKnown := r.mostDifferent(call); isKnown {
+			r.require(when, operator("<=", count, number(most)))
 		}
 		return count
 	case call.Text == "sum" || call.Text == "avg":
@@ -373,17 +373,18 @@ func (r *row) aggregate(c *tree.Column, when *tree.Expr) *tree.Expr {
 	return ifExists(found, value)
 }
 
-// categoryCounted returns the category whose different values a call counts, or nil. The domain of such a count has room for values that are declared later.
-func categoryCounted(call *tree.Expr) *schema.Column {
+// mostDifferent bounds a count of different values. The domain of such a count has room for NULL, and for values that are declared later.
+func (m *model) mostDifferent(call *tree.Expr) (most int, isKnown bool) {
 	if call.Clauses == nil || !call.Distinct {
-		return nil
+		return 0, false
 	}
-	if c := tree.ColumnOf(call.Args[0]); c != nil && c.Of.Op == tree.Table && c.Position >= tree.FirstDeclared {
-		if declared := &c.Of.Table.Columns[c.Position-tree.FirstDeclared]; declared.Type == schema.Category {
-			return declared
-		}
+	counted := call.Args[0]
+	if c := tree.ColumnOf(counted); c != nil && c.Of.Op == tree.Table && c.Position >= tree.FirstDeclared {
+		declared := &c.Of.Table.Columns[c.Position-tree.FirstDeclared]
+		return int(declared.Size()), declared.Type == schema.Category || m.reading != EachFactAlone && c.Role == tree.Plain
 	}
-	return nil
+	tests := []string{"=", "<>", "<", "<=", ">", ">=", "and", "or", "not", "in", "like", "ilike", "is null"}
+	return 2, m.reading != EachFactAlone && counted.Kind == syntax.Operator && slices.Contains(tests, counted.Text)
 }
 
 // orderExtremes says that a Group's MIN is at most its MAX, if it has both of one value.
@@ -421,7 +422,7 @@ func (r *row) another(c *tree.Column, when *tree.Expr) *row {
 	other.choose(c.Of.Inputs[0], when)
 	for _, key := range shared {
 		if a, b := r.of(key), other.of(key); tree.ColumnOf(key) == nil {
-			r.require(when, operator("or", operator("=", a, b), operator("and", operator("is null", a), operator("is null", b))))
+			r.require(when, isSame(a, b))
 		}
 	}
 	if c.Value.Clauses != nil && c.Value.Filter != nil {
@@ -439,6 +440,10 @@ func operator(name string, args ...*tree.Expr) *tree.Expr {
 func number(n int) *tree.Expr { return &tree.Expr{Kind: syntax.Number, Text: strconv.Itoa(n)} }
 
 var always = &tree.Expr{Kind: syntax.Boolean, Text: "true"}
+
+func isSame(a, b *tree.Expr) *tree.Expr {
+	return operator("or", operator("=", a, b), operator("and", operator("is null", a), operator("is null", b)))
+}
 
 func nullLike(c *tree.Column) *tree.Expr { return expr.ComputedValue(expr.Null, c.Variable).Of(0) }
 

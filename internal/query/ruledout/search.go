@@ -46,6 +46,8 @@ const (
 	DeclaredNulls
 	// StoredNulls allows it wherever a load does, which is in any column but the start of a span.
 	StoredNulls
+	// UniqueKeys is StoredNulls, but lets no two rows of a table have one key, which two sources or a steward can allow.
+	UniqueKeys
 )
 
 // HasFacts reports whether EachFactAlone can differ from DeclaredNulls.
@@ -64,7 +66,9 @@ func Problems(a *tree.Aggregate, days day.Range, reading Reading, spend func(ste
 		m.require(nil, r.of(a.Select.Where))
 	}
 	keys := r.all(a.Select.GroupBy)
-	r.applyBans()
+	if r.applyBans(); reading == UniqueKeys && !r.applyKeys() {
+		return nil // which rules out no more than the other readings
+	}
 
 	binder := expr.Binder{Steps: new(math.MaxInt32), Spent: spend, Rules: &expr.Rules{Sampler: expr.Sampler060}, CheckCast: func(expr.TextCast) {}}
 	binder.Resolve = func(e *tree.Expr) *expr.Node {
