@@ -65,6 +65,7 @@ A holder consults the vault only while its own record there is current. That lea
 
 The first version of the argument left out the lost record, and the fold. Both were found by asking what else reads or changes a charge.
 The simulation found that a restored shard never started: it takes no turn until the catalog names it, which waits for its first record, which waited for the vetoes.
+It also caught a void that rebuilt the chain from stored bytes, once [users' numbers](users-numbers.md) made those differ from the hashed ones. One method now hashes a charge.
 
 ## Checks
 

@@ -166,6 +166,12 @@ func Chain(before [sha256.Size]byte, encoded []byte) [sha256.Size]byte {
 	return sha256.Sum256(append(append(buffer[:0], before[:]...), encoded...))
 }
 
+// ChainAfter returns the hash of a log after one more charge.
+func (c Charge) ChainAfter(before [sha256.Size]byte) [sha256.Size]byte {
+	var buffer [256]byte
+	return Chain(before, c.Exported().Append(buffer[:0]))
+}
+
 // NonceBytes is the size of a draw's nonce.
 const NonceBytes = 16
 

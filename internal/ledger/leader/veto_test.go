@@ -117,7 +117,7 @@ func TestAVoidChargeLeavesTheLogAsIfItHadNeverBeenThere(t *testing.T) {
 		d, chain := s.home.machine.shard.Dataset(1), [sha256.Size]byte{}
 		charges := state.MustDecodeCharges(slices.Concat(d.Pages(0, 9)...))
 		for i, charge := range charges {
-			chain = ledger.Chain(chain, charge.Append(nil))
+			chain = charge.ChainAfter(chain)
 			head, job := s.home.machine.Record(1, charge.ID).Head, s.home.machine.shard.Unfinished(pb.Key{Analyst: 1, ID: charge.ID})
 			if head.Charges != uint64(i+1) || job.Place != head.Charges || [sha256.Size]byte(head.Chain) != chain {
 				t.Fatalf("after %d charges, job %s is at %d, and says %v", before, charge.ID, i+1, head)

@@ -182,7 +182,7 @@ func (w *world) demandQuotedHeads() {
 				if err != nil {
 					return err
 				}
-				chains, ids = append(chains, ledger.Chain(chains[len(chains)-1], charge.Append(nil))), append(ids, charge.ID)
+				chains, ids = append(chains, charge.ChainAfter(chains[len(chains)-1])), append(ids, charge.ID)
 			}
 			has := func(head client.Head) bool {
 				return head.Charges < uint64(len(chains)) && bytes.Equal(chains[head.Charges][:], head.Chain)

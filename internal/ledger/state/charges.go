@@ -45,10 +45,9 @@ func (c *chargeLog) head() *pb.Head {
 }
 
 func (c *chargeLog) append(charge ledger.Charge) {
-	var buffer [256]byte
 	page := c.tailPage()
 	c.tail = charge.Append(c.tail)
-	c.chain = ledger.Chain(c.chain, charge.Exported().Append(buffer[:0]))
+	c.chain = charge.ChainAfter(c.chain)
 	c.length++
 	c.changed = c.tailPage() == page
 	if !c.changed {

@@ -69,10 +69,10 @@ func (c *chargeLog) since(id pb.AttemptID) (charges []ledger.Charge) {
 
 // chainBefore returns the log's chain just before the last charge of a head. It starts from the nearest job whose record has a head of this log.
 func (s *Shard) chainBefore(d *Dataset, head *pb.Head) [sha256.Size]byte {
-	var passed [][]byte // newest first
+	var passed []ledger.Charge // newest first
 	follow := func(chain [sha256.Size]byte) [sha256.Size]byte {
-		for _, encoded := range slices.Backward(passed[1:]) {
-			chain = ledger.Chain(chain, encoded)
+		for _, charge := range slices.Backward(passed[1:]) {
+			chain = charge.ChainAfter(chain)
 		}
 		return chain
 	}
@@ -82,11 +82,11 @@ func (s *Shard) chainBefore(d *Dataset, head *pb.Head) [sha256.Size]byte {
 		}
 		if earlier := s.Record(keyOf(charge)).GetHead(); place < head.Charges && earlier.GetCharges() == place {
 			before := follow([sha256.Size]byte(earlier.Chain))
-			if after := ledger.Chain(before, passed[0]); bytes.Equal(after[:], head.Chain) {
+			if after := passed[0].ChainAfter(before); bytes.Equal(after[:], head.Chain) {
 				return before
 			}
 		}
-		passed = append(passed, charge.Append(nil))
+		passed = append(passed, charge)
 	}
 	return follow([sha256.Size]byte{})
 }
