@@ -56,8 +56,8 @@ func (d *Dataset) ShapesFee() uint32 { return d.Schema.Tables[0].Sizing().FeeFor
 // CheckShapesCanBeBought returns the reason why a dataset that has no shapes can't pay for them, whatever its spend, or nil.
 func (v *View) CheckShapesCanBeBought(d *Dataset) error {
 	switch {
-	case d.KeepsBlocks():
-		return refuse(CodeUpgrading, `%s can move to lanes only once it has moved to the present format, which "ration status" shows`, d.Schema.Name)
+	case !v.Allows(Release070) || d.KeepsBlocks(): // checkCensus would let a project's reserve pay the fee
+		return refuse(CodeUpgrading, `%s can move to lanes only once every node is upgraded: finish the upgrade, which "ration status" shows`, d.Schema.Name)
 	case v.MayHideSpend(d):
 		return refuse(CodeInvalid, "the cluster has lost some of its records, so %s may have spend that the ledger doesn't show, and can't pay for lanes", d.Schema.Name)
 	case d.ShapesFee() == 0 || !shape.NewLadder(d.Schema).IsAffordable(d.OpenDays()):

@@ -21,6 +21,13 @@ func TestANewDatasetHasShapesWithoutPaying(t *testing.T) {
 	}
 }
 
+func TestLanesAreBoughtOnlyOnceNoProjectCanOvertakeThePayment(t *testing.T) {
+	c := catalogtest.FoundedBy(t, catalog.Release060, 2, 1, 1).Catalog(1)
+	d, err := c.CreateWithoutShapes(t.Context(), "admin", visitsFrom("seen_on"), budget.DefaultSettings())
+	must(t, err)
+	wantCode(t, c.View().CheckShapesCanBeBought(d), catalog.CodeUpgrading)
+}
+
 func TestACensusIsCommittedOnlyOnceAndWhileItsDatasetStaysClosed(t *testing.T) {
 	c, ctx := catalogtest.FoundedBy(t, catalog.Release060, 2, 1, 1).Catalog(1), t.Context()
 	must(t, c.AddUser(ctx, "admin", "ada", catalog.Analyst, apitypes.NewTokenText(), time.Time{}))
