@@ -282,7 +282,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [Checking release 0.3 from outside](outside-check.md)
 - [Checking all features together](all-features-together.md)
 - [The final check of release 0.4.0](final-check.md), and [of 0.5.0](final-check-of-0.5.0.md)
-- [Checking release 0.6.0 from outside](outside-check-of-0.6.0.md)
+- [Checking release 0.6.0 from outside](outside-check-of-0.6.0.md), and [that of 0.7.0](outside-check-of-0.7.0.md)
 - [Tests that fail by chance](tests-that-fail-by-chance.md)
 - [Splitting the largest types, and the quick suite](splitting-types.md)
 - [Rare failures of the fault tests](rare-failures-of-fault-tests.md)

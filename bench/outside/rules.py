@@ -75,7 +75,9 @@ def connection_closed(record: Record) -> Cases:
     for query in record.of("query"):
         stops = [stop for stop in record.of("stop") if query["node"] in stop["nodes"]]
         stopped = any(stop["began"] < query["time"] and query["sent"] < stop["time"] for stop in stops)
-        if query.get("closed") and not stopped:
+        said = str(query.get("error"))
+        is_refused = "FATAL" in said and "Reason: catalog_stale" in said  # a sign-in, as before a restore
+        if query.get("closed") and not stopped and not is_refused:
             yield f"node {query['node'] + 1} at {query['time']}: {query['error']} for {query['request']}"
 
 
@@ -84,7 +86,8 @@ def wrong_charge(record: Record) -> Cases:
         charged, asked = units(end["reply"]["charged"]), end["reply"]["receipt"]["request"]
         wide = "wide" in end["reply"]["receipt"]["release"]
         sent = record.asked[job]["request"] if job in record.asked else asked
-        if charged > units(sent["rho"]) or (charged < units(sent["rho"]) - 1 and not wide):
+        rounding = 20  # a fit rounds down the cost of each of its passes
+        if charged > units(sent["rho"]) or (charged < units(sent["rho"]) - rounding and not wide):
             yield f"{job} asked for {sent['rho']} and paid {end['reply']['charged']}"
         if sent.get("project") != asked.get("project") or (wide and sent.get("daily")):
             yield f"{job} sent {sent}, and paid for {asked}"
