@@ -14,7 +14,6 @@ from pathlib import Path
 from typing import Any
 
 import disks
-
 import judge
 import patients
 from machines import SLOTS, VAULT, Site, set_clock

@@ -21,7 +21,6 @@ from pathlib import Path
 from typing import Any
 
 from disks import Disk
-
 from wires import Wires
 
 FIRST_NODES, SLOTS, SHARDS, VAULT = 12, 16, 12, 0
