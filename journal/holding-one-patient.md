@@ -37,6 +37,8 @@ That breaks the argument's second sentence. Storing both rows breaks the planner
 
 **C. Accepted rows are on old days.** To join the next load they must widen its range, which is public, and end the reuse of those days' answers. So the acceptance shows the days on which somebody was held.
 
+I did not build this design. A holds for any code that meets its last step, and a second reader found no way round it.
+
 B and C need one stop or one bit to stay. A is the choice itself: **either an answer is right or says what it lacks, or nobody can tell that one patient was held.** The brief puts a wrong answer first, so the stops stay.
 
 ## A token's questions by themselves

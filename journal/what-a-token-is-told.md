@@ -15,14 +15,14 @@ Take two clusters that have received the same loads, and whose rows differ. Each
 3. **IDs.** A hold settles the form of IDs, and counts as its sender's first load, as a commit would. Both come from the file alone.
 4. **No version.** A commit is followed by a checkpoint and a hold is not, so the catalog's version would count commits. A token gets no version in a commit's reply, a schema's revision by its position, and a ticket that is encrypted. It can't write a ticket either, which would let it ask whether a version exists. Tickets and revisions from before the release was raised stay valid, and show only that moment.
 5. **The trial.** Each final refusal that comes of it is held, also a lost day or a full disk. The exception is a key that is twice in the file, which is found without the stored rows, and is told before any guard runs.
-6. **Time.** A held load is tried, logged and awaited on the shards like any other. The reply then waits for a whole number of half seconds since the trial's end.
+6. **Time.** A held load is tried, logged and awaited on the shards like any other. The trial's time is rounded up to a quarter of a second, and the reply then waits for a whole number of half seconds since that end.
 
 Since a token hears no verdict, its rows can be compared with those that have no source, value by value. That is what lets it send its days again after a restore.
 
 ## What is left
 
 - **People.** A steward who tells a sender that a file was held tells it what the stop would have. So does any other role: an analyst sees whether a day exists, and an auditor sees each hold. Each probe that hits is now an alert.
-- **Time** is rounded and not paid for. A trial, or the first one after a large commit, takes longer with more stored rows.
+- **Time** is rounded and not paid for. A trial, or the first one after a large commit, takes longer with more stored rows, and [can take longer if one patient has some](bugs/token-times-its-trial.md).
 - **Faults.** While nodes are down, whether a step gets 503 can depend on which files and shards it needs.
 - **An upgrade.** Nodes of 0.5.0 know no holds. Until all are upgraded a token is told that its load has stopped, with no reason, and auditors see that. The buckets' `Unerased` tallies stay for that time.
 

@@ -25,6 +25,7 @@ func (s *Service) Commit(ctx context.Context, user *catalog.User, dataset *catal
 	}
 	defer s.store.BeginStep(t.Dataset, t.loadID())()
 	c := newCandidate(t, user, request)
+	came := c.triedAt
 	if reply.Version = published(dataset, t); reply.Version == 0 {
 		if err = s.joinFolder(ctx, dataset, c); err == nil {
 			reply, err = s.decide(ctx, c)
@@ -42,7 +43,7 @@ func (s *Service) Commit(ctx context.Context, user *catalog.User, dataset *catal
 	reply.Ready, reply.IsAnothers = err == nil, !dataset.HasReceived(t.loadID())
 	switch held := dataset.Held.At(reply.Version); {
 	case isToken(user):
-		awaitStep(ctx, c.triedAt)
+		awaitReplyTime(ctx, came, c.triedAt)
 		reply.Version, reply.Outcome, reply.Received = 0, nil, true
 	case held != nil && !held.IsAccepted:
 		return reply, apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadHeld, `this load was stopped, and held as number %d: see "ration source held %s"`, held.Version, dataset.Schema.Name)

@@ -96,10 +96,18 @@ func (s *Service) readTicket(user *catalog.User, id string, dataset *catalog.Dat
 // replyStep is far longer than a commit usually takes beyond a hold.
 var replyStep = 500 * time.Millisecond
 
-// awaitStep returns a whole number of steps after a moment.
-func awaitStep(ctx context.Context, since time.Time) {
+// replyTime returns when a token hears of a load that is decided. A trial can take longer if some patient has rows,
+// so that is rounded up by itself. The token chooses how long it takes, and could otherwise end it just before a step.
+func replyTime(came, tried, decided time.Time) time.Time {
+	after := func(start, end time.Time, step time.Duration) time.Time {
+		return start.Add(max(0, end.Sub(start)).Truncate(step) + step)
+	}
+	return after(after(came, tried, replyStep/2), decided, replyStep)
+}
+
+func awaitReplyTime(ctx context.Context, came, tried time.Time) {
 	select {
-	case <-time.After(replyStep - time.Since(since)%replyStep):
+	case <-time.After(time.Until(replyTime(came, tried, time.Now()))):
 	case <-ctx.Done():
 	}
 }
