@@ -106,7 +106,8 @@ func unpaidReplies(t *testing.T, further map[string]string) map[string]string {
 var aboutMachines = regexp.MustCompile(`\{|/metrics|/status|/node-urls`)
 
 // byChance matches times, bookmarks, ports, keys, hashes and loads' IDs, the records of merges, whose number follows their timing, and the versions that count those.
-var byChance = regexp.MustCompile(`.*"actor":"\(cluster\)".*\n|T\d\d:[\d:.]+|"[\w+/=-]{32,}"|/loads/[\w-]{32,}|"\w*version": *\d+|"(next|address|peer_address)":"[^"]*"`)
+// So does the number of times that the test has asked whether the cluster is healthy, which the security log lists and counts.
+var byChance = regexp.MustCompile(`.*"actor":"\(cluster\)".*\n|.*"user":"admin".*"GET /v1/status".*\n|"events":\d+|T\d\d:[\d:.]+|"[\w+/=-]{32,}"|/loads/[\w-]{32,}|"\w*version": *\d+|"(next|address|peer_address)":"[^"]*"`)
 
 func withoutChance(text string) string { return byChance.ReplaceAllString(text, "") }
 
