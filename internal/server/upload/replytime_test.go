@@ -8,11 +8,11 @@ import (
 func TestATokensReplyHidesAShortTrialAndItsDecision(t *testing.T) {
 	came, unit := time.Now(), replyStep/100
 	want := replyTime(came, came, came)
-	for trial := range time.Duration(50) {
-		for decision := range time.Duration(100) {
-			tried := came.Add(trial * unit)
-			if got := replyTime(came, tried, tried.Add(decision*unit)); !got.Equal(want) {
-				t.Fatalf("after %d%% and %d%% of a step, the reply is %v later", trial, decision, got.Sub(want))
+	for trial := time.Duration(0); trial < replyStep/2; trial += unit {
+		for decision := time.Duration(0); decision < replyStep; decision += unit {
+			tried := came.Add(trial)
+			if got := replyTime(came, tried, tried.Add(decision)); !got.Equal(want) {
+				t.Fatalf("after a trial of %v and a decision of %v, the reply is %v later", trial, decision, got.Sub(want))
 			}
 		}
 	}
