@@ -175,6 +175,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [A first history of five billion rows](first-history.md)
 - [What a load costs on segments](speed-of-loads.md)
 - [A node's memory while a history is loaded](memory-in-loads.md)
+- [Every route's largest input](largest-inputs.md)
 - [When a load may take stored rows away](replacing-rows.md)
 - [Which stored rows a load takes away](rows-that-go.md)
 - [One row for each key of a source](one-row-for-a-key.md)

@@ -92,13 +92,15 @@ type Controller struct {
 	open       *Pool // the bytes of open requests
 	background *Pool // charged jobs whose own requests are not at hand
 	// Exports counts the long reads: of the whole ledger, or of a profile.
-	Exports  *Pool
-	reads    *Pool // requests that are not about one job, while they are worked on
-	lookups  *Pool // requests that find or cancel a job, while the ledger is asked
-	window   *Pool
-	aside    *Pool  // jobs that have left the window to wait for a build, or for the cluster's window; nobody waits for a place here
-	Loans    *Loans // of places in the window
-	planners *Pool  // queries whose planning is long
+	Exports *Pool
+	reads   *Pool // requests that are not about one job, while they are worked on
+	lookups *Pool // requests that find or cancel a job, while the ledger is asked
+	window  *Pool
+	aside   *Pool  // jobs that have left the window to wait for a build, or for the cluster's window; nobody waits for a place here
+	Loans   *Loans // of places in the window
+	// largePlanners are the queries whose planning may take more memory than a place among planners stands for.
+	largePlanners *Pool
+	planners      *Pool // queries whose planning is long
 	// Memory is the bytes of results, uploads and replies.
 	Memory *Pool
 	// Patients is the bytes of the sets of distinct patients that this node gathers.
@@ -135,7 +137,11 @@ func New(config Config) *Controller {
 		Memory: ofMemory(), Patients: ofMemory(), Serving: ofMemory(), Cores: NewCores(config.Cores),
 		config: config, open: NewPool(int64(requests) * connectionBytes), connections: newConnections(connections, config.Cores),
 	}
-	c.large, c.giants = semaphore.NewWeighted(2*c.MostScanBytes()), [giantRoles]*Pool{NewPool(2), NewPool(2), NewPool(2)}
+	c.large = semaphore.NewWeighted(2 * c.MostScanBytes())
+	for role := range c.giants {
+		c.giants[role] = NewPool(2)
+	}
+	c.largePlanners = NewPool(1 + max(1, config.MemoryBytes/largePlannerBytes)) // since a take must leave as much free
 	c.Loans = &Loans{window: c.window, places: windowPlaces(config)}
 	c.Memory.isGrowable, c.Cores.givesWay = true, config.FillsMachine
 	c.Memory.trifle = readBytes // replies have no length, so large ones may wait in the line of short work

@@ -27,6 +27,9 @@ const (
 	mostShortPlanning = 5 * time.Millisecond
 	// A long plan is expected to need plannerBytes. Even the smallest node has leastPlanners.
 	plannerBytes, leastPlanners = 64 << 20, 4
+	// Planning allocates as it goes, and may pass plannerBytes once it has had mostSmallPlanning. The largest concept sets then
+	// take several hundred megabytes. So a node has one such plan at a time for each largePlannerBytes of its memory.
+	mostSmallPlanning, largePlannerBytes = 250 * time.Millisecond, 2 << 30
 )
 
 func windowPlaces(config Config) int64 {
@@ -99,14 +102,16 @@ func (c *Controller) Read(ctx context.Context) (end func(), err error) {
 // TryRead is Read for work that a reply can do without. It returns nil if it would have to wait.
 func (c *Controller) TryRead(ctx context.Context) *Allotment { return c.reads.TryTake(ctx, 1) }
 
-// GiantRole is what a node does for a job. Each waits only for those after it, on any node, so none waits for ever.
+// GiantRole is what a node does for a request. Each waits only for those after it, on any node, so none waits for ever.
 type GiantRole int
 
-// The roles are to make the answer, to add up other nodes' scans, and only to scan.
+// The roles are to make the answer, to add up other nodes' scans, and only to scan; to check a schema, and to deal out an upload's rows.
 const (
 	Answering GiantRole = iota
 	Relaying
 	Scanning
+	Declaring
+	Uploading
 	giantRoles
 )
 
@@ -128,6 +133,12 @@ func (c *Controller) MostCells() int { return int(c.config.MemoryBytes / BytesPe
 
 // MostViewBytes returns the memory that all saved views may take.
 func (c *Controller) MostViewBytes() int64 { return c.config.MemoryBytes / 16 }
+
+// MostSchemaBytes returns the memory that the schemas of all datasets may take.
+func (c Config) MostSchemaBytes() int64 { return c.MemoryBytes / memoryParts }
+
+// MostUploadBytes returns the memory that one upload may take, which is what the stored columns and the kernel leave.
+func (c *Controller) MostUploadBytes() int64 { return 2 * c.MostScanBytes() }
 
 // MostScanBytes returns the memory that a scan should keep within. Twice that is what the stored columns and the kernel leave.
 func (c *Controller) MostScanBytes() int64 { return c.config.MemoryBytes * 3 / 16 }
@@ -159,23 +170,26 @@ var errLongPlanning = errors.New("planning needs a place")
 
 // Plan runs work that parses and plans one query, and that returns the errors of its Planning.
 // Most such work is brief and small. Any that proves long is run again, once it has one of the few
-// places that bound the memory of syntax trees, planners and compilers. It is run a third time if it has to wait for a long plan's place. A panic becomes a *bug.Error.
+// places that bound the memory of syntax trees, planners and compilers. It is run again whenever it has to wait for a long or a large plan's place. A panic becomes a *bug.Error.
 func (c *Controller) Plan(ctx context.Context, work func(*Planning) error) (err error) {
 	defer bug.Catch(&err)
-	planning := &Planning{Turn: Turn{cores: c.Cores, ctx: ctx}}
+	planning := &Planning{Turn: Turn{cores: c.Cores, ctx: ctx}, largePlanners: c.largePlanners}
 	defer planning.End()
-	defer func() { planning.place.Release() }()
-	for _, length := range []Length{Short, Long} {
+	defer planning.leavePlaces()
+	for length := Short; ; length = Long {
 		if err := work(planning); !errors.Is(err, errLongPlanning) {
 			return err
 		}
 		planning.End()
-		planning.place.Release()
+		if planning.leavePlaces(); planning.isLarge() {
+			if planning.large, err = c.largePlanners.Take(ctx, 1); err != nil {
+				return err
+			}
+		}
 		if planning.place, err = c.takePlanner(ctx, length); err != nil {
 			return err
 		}
 	}
-	return work(planning)
 }
 
 // takePlanner has all users with long work share one turn among short plans. Their next plan is
@@ -196,8 +210,18 @@ func (c *Controller) takePlanner(ctx context.Context, length Length) (*Allotment
 // Planning is a query.Sharer: it takes a core only once planning proves long.
 type Planning struct {
 	Turn
-	place *Allotment    // nil in the first try
-	had   time.Duration // in whole slices, and by the estimates of the steps that cannot pause
+	largePlanners *Pool
+	place         *Allotment    // nil in the first try
+	large         *Allotment    // of largePlanners, or nil
+	had           time.Duration // in whole slices, and by the estimates of the steps that cannot pause
+}
+
+func (p *Planning) isLarge() bool { return p.had > mostSmallPlanning }
+
+func (p *Planning) leavePlaces() {
+	p.place.Release()
+	p.large.Release()
+	p.large = nil
 }
 
 // mayHave counts more time, and reports whether the planning has a place for that.
@@ -207,6 +231,11 @@ func (p *Planning) mayHave(more time.Duration) bool {
 	}
 	if p.had += more; p.had > mostShortPlanning && p.had-more <= mostShortPlanning {
 		StepAside(p.ctx)
+	}
+	if p.isLarge() && p.large == nil {
+		if p.large = p.largePlanners.TryTake(p.ctx, 1); p.large == nil {
+			return false
+		}
 	}
 	return p.had <= mostShortPlanning || p.place.TryLengthen(p.ctx, Long)
 }

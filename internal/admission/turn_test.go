@@ -66,6 +66,36 @@ func TestFewLongPlansAreMadeAtOnceAndShortOnesNeverWait(t *testing.T) {
 	})
 }
 
+func TestOnlyOneLargePlanIsMadeAtOnceOnASmallNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, finish := New(Config{Cores: 8, Processors: 8, MemoryBytes: 1 << 30, Descriptors: 1000}), make(chan struct{})
+		var underWay atomic.Int64
+		for user, estimate := range []time.Duration{time.Second, time.Second, time.Second, 100 * time.Millisecond} {
+			go func() {
+				err := c.Plan(as(t, uint32(user+1)), func(p *Planning) error {
+					if err := p.Compute(estimate, func() {}); err != nil {
+						return err
+					}
+					underWay.Add(int64(estimate))
+					<-finish
+					return nil
+				})
+				if err != nil {
+					t.Error(err)
+				}
+			}()
+		}
+		time.Sleep(time.Minute)
+		if got := time.Duration(underWay.Load()); got != 1100*time.Millisecond {
+			t.Errorf("plans of %v are under way, want one large one and the small one", got)
+		}
+		close(finish)
+		if time.Sleep(time.Minute); time.Duration(underWay.Load()) != 3100*time.Millisecond {
+			t.Error("some plans were never made")
+		}
+	})
+}
+
 func TestLargeScansWaitForTheirWholeMemoryAndOneUserLeavesRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, running := newController(), make(chan func(), 4)

@@ -62,8 +62,8 @@ type Export struct {
 	Taken   time.Time
 	// FirstKey names the cluster.
 	FirstKey ed25519.PublicKey
-	// Changes is the whole catalog, read after the shards.
-	Changes []apitypes.Change
+	// Changes yields the whole catalog as it was after the shards were read, or ends with an error. It is read twice.
+	Changes iter.Seq2[apitypes.Change, error]
 	// CatalogUnconfirmed is set if the node could not reach a majority of the catalog, so Changes may lack the newest.
 	CatalogUnconfirmed bool
 	// HasShare is set if the dataset has a patient share.
@@ -96,6 +96,21 @@ func Empty(absent bool) Shard {
 	return Shard{Absent: absent, Chain: make([]byte, sha256.Size), Log: func(func(ledger.Charge, error) bool) {}}
 }
 
+// format returns the oldest format that can hold the export.
+func (e *Export) format() (int, error) {
+	for change, err := range e.Changes {
+		if err != nil || change.Project != nil && change.Dataset == e.Dataset {
+			return FormatV7, err
+		}
+	}
+	if e.HasShare {
+		return FormatV6, nil
+	} else if slices.ContainsFunc(e.Shards, func(shard Shard) bool { return len(shard.ExactRestores) > 0 }) {
+		return FormatV5, nil
+	}
+	return FormatV4, nil
+}
+
 // Write streams the export as JSON Lines. Only a complete one ends with a
 // signature, so what was written before an error never verifies. The key must
 // be the one in force after the last of the changes.
@@ -107,17 +122,16 @@ func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
 	if e.CatalogUnconfirmed {
 		unconfirmed = `,"catalog":"unconfirmed"`
 	}
-	format := FormatV4
-	if slices.ContainsFunc(e.Changes, func(change apitypes.Change) bool { return change.Project != nil && change.Dataset == e.Dataset }) {
-		format = FormatV7
-	} else if e.HasShare {
-		format = FormatV6
-	} else if slices.ContainsFunc(e.Shards, func(shard Shard) bool { return len(shard.ExactRestores) > 0 }) {
-		format = FormatV5
+	format, err := e.format()
+	if err != nil {
+		return err
 	}
 	fmt.Fprintf(out, `{"type":"header","format":%d,"dataset":%s,"shards":%d,"public_key":"%x","taken":"%s"%s}`+"\n",
 		format, canonical.AppendString(nil, e.Dataset), len(e.Shards), e.FirstKey, e.Taken.UTC().Format(time.RFC3339), unconfirmed)
-	for _, change := range e.Changes {
+	for change, err := range e.Changes {
+		if err != nil {
+			return err
+		}
 		text, err := json.Marshal(change)
 		if err != nil {
 			return err
@@ -162,7 +176,7 @@ func (e *Export) Write(w io.Writer, key ed25519.PrivateKey) error {
 	if err := out.Flush(); err != nil {
 		return err
 	}
-	_, err := io.WriteString(w, endLine(digest.Sum(nil), key))
+	_, err = io.WriteString(w, endLine(digest.Sum(nil), key))
 	return err
 }
 

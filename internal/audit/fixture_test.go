@@ -186,7 +186,11 @@ func (b *books) reply(id string, release receipt.Release, charge *receipt.Charge
 }
 
 func (b *books) build() *Export {
-	export := &Export{Dataset: b.dataset, Changes: b.changes, FirstKey: b.firstKey, HasShare: b.unit.PatientShare > 0}
+	export := &Export{Dataset: b.dataset, FirstKey: b.firstKey, HasShare: b.unit.PatientShare > 0}
+	export.Changes = func(yield func(apitypes.Change, error) bool) {
+		for i := 0; i < len(b.changes) && yield(b.changes[i], nil); i++ {
+		}
+	}
 	if b.firstKey == nil {
 		export.FirstKey = publicOf(b.key)
 	}

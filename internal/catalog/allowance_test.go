@@ -23,7 +23,7 @@ func TestAnAllowanceThatIsChosenDuringAnUpgradeStaysAndKeepsItsRecord(t *testing
 	must(t, c.DropOldDefault(t.Context(), c.View()))
 	setAgain()
 
-	changes, err := c.Changes()
+	changes, err := catalog.AllChanges(c)
 	must(t, err)
 	var names []string
 	for _, change := range changes {

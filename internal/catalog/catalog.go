@@ -36,6 +36,9 @@ type Network interface {
 
 // Config is what a node's catalog needs.
 type Config struct {
+	// MostSchemaBytes bounds the memory of all schemas, unless it is 0.
+	MostSchemaBytes int64
+
 	Dir string
 	// MarkFile records the newest version that Dir ever had. It must be outside the node's
 	// data folder, so that it shows when that is restored.
@@ -203,7 +206,7 @@ func (c *localCopy) accept(entries [][]byte) (differs bool) {
 	for i, encoded := range entries {
 		entry := decodeEntry(encoded)
 		// Two histories that differ do so up to their ends, so old entries need not all be read from the disk.
-		if entry.Version <= view.Version && (entry.Version+recentEntries > view.Version || i == len(entries)-1) {
+		if entry.Version <= view.Version && (!log.isOld(entry.Version) || i == len(entries)-1) {
 			if id, err := log.idAt(entry.Version); err == nil && !bytes.Equal(entry.Id, id) {
 				return true
 			}

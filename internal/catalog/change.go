@@ -114,7 +114,11 @@ func (c *Catalog) createDataset(ctx context.Context, actor string, s *schema.Dat
 	}
 	change.SchemaJson, change.HashKey, change.Settings = encoded, make([]byte, 32), encode(settings)
 	rand.Read(change.HashKey)
-	if err := c.order(ctx, actor, &catalogpb.Entry{Change: &catalogpb.Entry_CreateDataset{CreateDataset: change}}); err != nil {
+	entry := &catalogpb.Entry{Change: &catalogpb.Entry_CreateDataset{CreateDataset: change}}
+	if err := c.View().checkRoomForSchema(entry, c.config.MostSchemaBytes); err != nil {
+		return nil, err
+	}
+	if err := c.order(ctx, actor, entry); err != nil {
 		return nil, err
 	}
 	return c.View().Dataset(s.Name), nil

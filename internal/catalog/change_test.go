@@ -204,7 +204,7 @@ func TestRecordsNameEachChangeAndNoSecret(t *testing.T) {
 	_, err = c.UnlockEarly(t.Context(), "ada", "visits", day.Range{}, 5)
 	must(t, err)
 	var got []string
-	changes, _ := c.Changes()
+	changes, _ := catalog.AllChanges(c)
 	for _, r := range changes[1:] {
 		got = append(got, r.Actor+" "+r.Kind+" "+r.User+r.Dataset)
 	}

@@ -19,8 +19,8 @@ import (
 // behind, needs the old ones. So a node keeps the recent entries in memory, and reads the others from its file.
 
 const (
-	// recentEntries is the fewest entries that stay in memory.
-	recentEntries = 1024
+	// recentEntries is the fewest entries that stay in memory, unless they take over recentBytes.
+	recentEntries, recentBytes = 1024, 8 << 20
 	// indexStep is the number of records between two whose places in the file are noted.
 	indexStep = 256
 	// firstStoredVersion follows the founding, which is in the node's configuration.
@@ -67,15 +67,19 @@ func (f *file) read(first, end uint64, mostBytes int) (entries [][]byte, _ error
 	f.reading.RLock()
 	defer f.reading.RUnlock()
 	unlock := f.lock()
-	stored, version := records(f.entries, f.index[step], f.size), firstStoredVersion+step*indexStep
+	stored, offset, size, version := f.entries, f.index[step], f.size, firstStoredVersion+step*indexStep
 	unlock()
-	for entry, err := range stored {
+	for header := make([]byte, headerBytes); version < first; version++ { // those before may have megabytes each
+		if _, err := stored.ReadAt(header, offset); err != nil {
+			return nil, errors.Join(errDamaged, err)
+		}
+		offset += headerBytes + int64(binary.BigEndian.Uint32(header))
+	}
+	for entry, err := range records(stored, offset, size) {
 		if err != nil {
 			return nil, fmt.Errorf("reading the catalog: %w", err)
 		}
-		if version >= first {
-			entries, mostBytes = append(entries, entry), mostBytes-len(entry)
-		}
+		entries, mostBytes = append(entries, entry), mostBytes-len(entry)
 		if version++; version == end || mostBytes <= 0 {
 			return entries, nil
 		}
@@ -90,21 +94,47 @@ type entryLog struct {
 	founding []byte
 	file     *file
 	recent   [][]byte // encoded, to save memory
+	bytes    int      // of recent
 	version  uint64   // of the last of recent
 }
 
 // with returns the log with one more entry. It appends in place, as View does.
 func (l entryLog) with(entry []byte) entryLog {
-	l.recent, l.version = append(l.recent, entry), l.version+1
+	l.recent, l.bytes, l.version = append(l.recent, entry), l.bytes+len(entry), l.version+1
 	return l
 }
 
 // trimmed frees old entries. All of the log must be in the file.
 func (l entryLog) trimmed() entryLog {
-	if len(l.recent) >= 2*recentEntries {
-		l.recent = slices.Clone(l.recent[len(l.recent)-recentEntries:])
+	if len(l.recent) < 2*recentEntries && l.bytes < 2*recentBytes {
+		return l
 	}
+	for len(l.recent) > recentEntries || len(l.recent) > 1 && l.bytes > recentBytes {
+		l.recent, l.bytes = l.recent[1:], l.bytes-len(l.recent[0])
+	}
+	l.recent = slices.Clone(l.recent)
 	return l
+}
+
+// isOld reports whether a version's entry has left memory.
+func (l entryLog) isOld(version uint64) bool { return version+uint64(len(l.recent)) <= l.version }
+
+// upTo yields the entries from the first to one of the log's versions, or ends with an error. It holds a few megabytes at a time.
+func (l entryLog) upTo(last uint64) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for version := uint64(0); version < min(last, l.version); {
+			entries, err := l.after(version, 4<<20)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, entry := range entries {
+				if version++; version > last || !yield(entry, nil) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // after returns entries that follow a version: at least one if there is any, and no more once they reach mostBytes.

@@ -240,7 +240,7 @@ func TestOldEntriesAreReadFromTheDisk(t *testing.T) {
 
 	_, err := c.file.entries.WriteAt([]byte("damage"), c.file.index[1]+headerBytes)
 	l.equal(err, nil)
-	if _, err := c.Changes(); err == nil {
+	if _, err := AllChanges(c); err == nil {
 		t.Error("a damaged copy gave a history")
 	}
 }

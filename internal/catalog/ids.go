@@ -162,6 +162,9 @@ type IDDeclaration struct {
 
 // DeclareIDs records a declaration. A sender's IDs can change only until some of them are stored.
 func (c *Catalog) DeclareIDs(ctx context.Context, actor, dataset string, declared IDDeclaration) error {
+	if err := checkSourceCount(declared.Sources); err != nil {
+		return err
+	}
 	change := &catalogpb.DeclareIDs{Dataset: dataset, Sources: declared.Sources, Own: declared.Own, Like: declared.Like, Others: declared.Others}
 	if view := c.View(); !view.Allows(Release070) && view.Dataset(dataset) != nil { // the log doesn't check strictly yet
 		tried := *view.Dataset(dataset)

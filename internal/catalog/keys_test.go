@@ -25,7 +25,7 @@ func TestARotationAppliesOnceAndItsRecordHasNoSecret(t *testing.T) {
 	if key.Equal(first) || !c.ReceiptKey(version-1).Equal(first) || !cluster.Catalog(1).ReceiptKey(version).Equal(key) {
 		t.Error("the key does not change at its version, or differs between nodes")
 	}
-	changes, _ := c.Changes()
+	changes, _ := catalog.AllChanges(c)
 	records, err := json.Marshal(changes)
 	secret := key.Seed()[:30] // whole groups of base64
 	for _, spelling := range []string{hex.EncodeToString(secret), base64.StdEncoding.EncodeToString(secret)} {

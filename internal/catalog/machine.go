@@ -61,7 +61,7 @@ func (c *Catalog) Machine(store kv.Store) replica.Machine {
 		if entry.Version > m.publishable() {
 			return
 		}
-		if entry.Version+recentEntries <= c.View().Version {
+		if c.log().isOld(entry.Version) {
 			entries = entries[:0]
 		}
 		entries = append(entries, slices.Clone(encoded))

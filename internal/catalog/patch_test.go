@@ -7,10 +7,14 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 	"weak"
 
+	"ration/internal/apitypes"
 	"ration/internal/catalog/catalogpb"
+	"ration/internal/day"
 	"ration/internal/schema"
 )
 
@@ -38,7 +42,7 @@ func TestAnUpdateLogsLittleAndIsAuditedInFull(t *testing.T) {
 	c := l.store()()
 	defer c.Close()
 	l.equal(len(c.View().Dataset("health").Schema.Tables[0].Columns[0].Values), 74_006)
-	records, err := c.Changes()
+	records, err := AllChanges(c)
 	l.equal(err, nil)
 	for i, text := range texts {
 		l.equal(bytes.Equal(records[2+i].Schema, text), true)
@@ -101,4 +105,54 @@ func TestTwoViewsKeepAnEqualCodeListOnce(t *testing.T) {
 	l.addCodes(leastSharedValues)
 	again := before.replay(decodeEntry(l.entries[len(l.entries)-1])).Dataset("health")
 	l.equal(&again.Schema.Tables[0].Columns[0].Values[0] == &l.dataset().Schema.Tables[0].Columns[0].Values[0], true)
+}
+
+// AllChanges is for tests outside the package too.
+func AllChanges(c *Catalog) (changes []apitypes.Change, _ error) {
+	for change, err := range c.Changes(c.View().Version) {
+		if err != nil {
+			return nil, err
+		}
+		changes = append(changes, change)
+	}
+	return changes, nil
+}
+
+func TestLargeEntriesLeaveMemoryAndAreReadFromTheFile(t *testing.T) {
+	l := newFeedLog(t)
+	for i := range 40 {
+		change := &catalogpb.AddUser{Name: fmt.Sprint("user", i), Roles: uint32(Analyst), Token: storedToken(fmt.Sprint(i), time.Time{})}
+		l.apply(&catalogpb.Entry{Actor: strings.Repeat("a", 1<<20), Change: &catalogpb.Entry_AddUser{AddUser: change}})
+	}
+	c := l.store()()
+	defer c.Close()
+	if held := len(slices.Concat(c.log().recent...)); held > 16<<20 {
+		t.Errorf("the recent entries take %d MiB", held>>20)
+	}
+	for version, want := range l.entries {
+		got, err := c.log().after(uint64(version), 1)
+		l.equal(err == nil && bytes.Equal(got[0], want), true)
+	}
+}
+
+func TestSchemasKeepToTheirShareOfMemory(t *testing.T) {
+	l := newFeedLog(t)
+	l.addCodes(74_000)
+	used, creation := l.view.schemaBytes(), func(text []byte) *catalogpb.Entry {
+		change := &catalogpb.CreateDataset{SchemaJson: bytes.Replace(text, []byte(`"health"`), []byte(`"other"`), 1), Settings: encode(l.dataset().Settings)}
+		return &catalogpb.Entry{Change: &catalogpb.Entry_CreateDataset{CreateDataset: change}}
+	}
+	l.view.datasets = slices.Grow(l.view.datasets, 1)
+	l.equal(l.view.checkRoomForSchema(creation(l.dataset().schemaJSON), 2*used), nil)
+	l.equal(hasCode(l.view.checkRoomForSchema(creation(l.dataset().schemaJSON), used), CodeBadSchema), true)
+	l.equal(l.view.checkRoomForSchema(creation(l.dataset().schemaLog.created), 1), nil)
+	l.equal(l.view.datasets[:2][1] == nil, true)
+}
+
+func TestAListOfTooManySourcesIsNeverProposed(t *testing.T) {
+	l := newFeedLog(t)
+	c, names := l.store()(), slices.Repeat([]string{"a"}, 2*mostSources)
+	defer c.Close()
+	l.equal(hasCode(c.ExpectSources(t.Context(), "admin", "health", 0, names, day.All, 0), CodeInvalid), true)
+	l.equal(hasCode(c.DeclareIDs(t.Context(), "admin", "health", IDDeclaration{Sources: names}), CodeInvalid), true)
 }

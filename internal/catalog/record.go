@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/json"
+	"iter"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -15,32 +16,33 @@ import (
 	"ration/internal/shipping"
 )
 
-// Changes returns the records of all of this node's versions. Auditors compare exports, so a stored entry must give the same bytes in every release.
-func (c *localCopy) Changes() (records []apitypes.Change, _ error) {
-	schemas := map[string][]byte{} // by dataset
-	var release Release            // of the cluster, at each entry
-	for all := c.log(); uint64(len(records)) < all.version; {
-		entries, err := all.after(uint64(len(records)), 4<<20)
-		if err != nil {
-			return nil, err
-		}
-		for _, entry := range decodeEntries(entries) {
-			if release = max(release, Release(entry.GetRaiseRelease().GetRelease())); entry.GetFound() != nil {
-				release = Release(entry.Release)
-			}
-			r := c.newRecord(entry, release)
-			if update := entry.GetUpdateDataset(); update != nil {
-				if r.Schema, err = applyPatch(schemas[r.Dataset], update.SchemaPatch); err != nil {
-					return nil, err
+// Changes yields the records of this node's versions up to one, or ends with an error. Each update's record has its whole schema, so none is kept.
+// Auditors compare exports, so a stored entry must give the same bytes in every release.
+func (c *localCopy) Changes(through uint64) iter.Seq2[apitypes.Change, error] {
+	all := c.log()
+	return func(yield func(apitypes.Change, error) bool) {
+		schemas := map[string][]byte{} // by dataset
+		var release Release            // of the cluster, at each entry
+		for encoded, err := range all.upTo(through) {
+			var r apitypes.Change
+			if err == nil {
+				entry := decodeEntry(encoded)
+				if release = max(release, Release(entry.GetRaiseRelease().GetRelease())); entry.GetFound() != nil {
+					release = Release(entry.Release)
+				}
+				r = c.newRecord(entry, release)
+				if update := entry.GetUpdateDataset(); update != nil {
+					r.Schema, err = applyPatch(schemas[r.Dataset], update.SchemaPatch)
 				}
 			}
 			if r.Schema != nil {
 				schemas[r.Dataset] = r.Schema
 			}
-			records = append(records, r)
+			if !yield(r, err) || err != nil {
+				return
+			}
 		}
 	}
-	return records, nil
 }
 
 func (c *localCopy) newRecord(entry *catalogpb.Entry, release Release) apitypes.Change {

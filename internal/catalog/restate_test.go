@@ -149,7 +149,7 @@ func TestARestatedSchemaIsNoRevisionAndNeedsNoGuard(t *testing.T) {
 	for range 2 {
 		must(t, updateVisits(t.Context(), c, false))
 	}
-	changes, err := c.Changes()
+	changes, err := catalog.AllChanges(c)
 	must(t, err)
 	if last := changes[len(changes)-1]; last.Kind != "restate" || last.Dataset != "visits" || c.View().Dataset("visits").Revision != 0 {
 		t.Errorf("the last change is %+v, and the revision %d", last, c.View().Dataset("visits").Revision)

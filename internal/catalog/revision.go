@@ -120,6 +120,8 @@ func (c *Catalog) UpdateDataset(ctx context.Context, actor string, file *schema.
 		entry := &catalogpb.Entry{Change: &catalogpb.Entry_UpdateDataset{UpdateDataset: change}}
 		if bytes.Equal(was, encoded) {
 			entry = view.restatementOf(entry)
+		} else if err := view.checkRoomForSchema(entry, c.config.MostSchemaBytes); err != nil {
+			return c.unlessApplied(ctx, view, err)
 		}
 		_, err = c.obey(ctx, actor, view, entry)
 		return err

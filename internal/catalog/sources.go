@@ -29,6 +29,14 @@ func CheckSourceName(name string) error {
 	return nil
 }
 
+// checkSourceCount comes before a list is proposed, since every replica works through it, and again at each start.
+func checkSourceCount(names []string) error {
+	if len(names) > mostSources+1 { // with the loads that name none
+		return refuse(CodeInvalid, "a dataset can have at most %d sources, so name each only once", mostSources)
+	}
+	return nil
+}
+
 // SourceNumber returns the number that a source has, or would get if it were the next to be named. The empty name has 0.
 // Names match in any case, so that a slip can't store a source's rows twice.
 func (d *Dataset) SourceNumber(name string) uint32 {
@@ -87,6 +95,9 @@ func (d *dayIndex) Expectations() []Expectation {
 
 // ExpectSources replaces what is expected of some sources in a table. With an empty range of days, nothing is.
 func (c *Catalog) ExpectSources(ctx context.Context, actor, dataset string, table int, sources []string, days day.Range, lateAfter time.Duration) error {
+	if err := checkSourceCount(sources); err != nil {
+		return err
+	}
 	change := &catalogpb.ExpectSources{
 		Dataset: dataset, Table: uint32(table), Sources: sources, FirstDay: int32(days.First), LastDay: int32(days.Last), LateAfterSeconds: int64(lateAfter / time.Second),
 	}

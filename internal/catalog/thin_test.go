@@ -67,14 +67,14 @@ func TestAThinCopyHasTheSameHistoryAndAudit(t *testing.T) {
 	l := newLongLog(t)
 	open := l.store()
 	c := open()
-	records, err := c.Changes()
+	records, err := AllChanges(c)
 	l.equal(err, nil)
 	before := c.file.size
 	l.equal(c.thin(), nil)
 	if c.file.size > before/2 {
 		t.Errorf("the file went from %d bytes to %d", before, c.file.size)
 	}
-	after, err := c.Changes()
+	after, err := AllChanges(c)
 	l.equal([]any{len(after), after[500], err}, []any{len(records), records[500], nil})
 
 	l.loadNights(2)

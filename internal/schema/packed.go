@@ -61,10 +61,11 @@ func (d *Dataset) Pack() *Packed {
 	if d.ValueBytes() > maxPackedBytes {
 		d = d.withListsShared()
 	}
-	return d.inFull()
+	return d.InFull()
 }
 
-func (d *Dataset) inFull() *Packed {
+// InFull returns the form that has every code list in each column that uses it.
+func (d *Dataset) InFull() *Packed {
 	packed := &Packed{Name: d.Name, Cap: d.Cap, Unlock: d.Unlock, Unit: d.Unit, Lookups: d.Lookups, Vocabulary: d.Vocabulary, Size: d.Size, MovesNoRows: d.MovesNoRows}
 	if only := d.Tables[0]; len(d.Tables) == 1 && only.Name == d.Name {
 		packed.Unit, packed.Day, packed.Columns, packed.PatientKey = only.Unit, only.Day, only.Columns, only.PatientKey
@@ -120,7 +121,7 @@ func (p *Packed) Unpack() *Dataset {
 }
 
 // MarshalJSON writes every code list in full.
-func (d *Dataset) MarshalJSON() ([]byte, error) { return json.Marshal(d.inFull()) }
+func (d *Dataset) MarshalJSON() ([]byte, error) { return json.Marshal(d.InFull()) }
 
 // UnmarshalJSON reads a dataset whether or not its lists are shared.
 func (d *Dataset) UnmarshalJSON(text []byte) error {

@@ -17,4 +17,4 @@ The two scripts are in `test/known/mended`. They need a machine to themselves, s
 A process now keeps equal lists once (`TestTwoViewsKeepAnEqualCodeListOnce`). With 20 of those schemas its heap fell from 491 MB to 241, and its resident memory from 909 MB to 472, in one run each.
 Datasets with different lists save half as much. Replaying 120 updates of 74,000 codes took 3.4 s for 3.0.
 
-**Left.** A node keeps each schema's text three times, which is 6 MB for one of those, and nothing bounds the number of datasets.
+**Later,** [a trial of every route](../largest-inputs.md) bounded all schemas together, and replaced the reservation for a list by a stream.

@@ -42,15 +42,11 @@ func (s *Service) Export(ctx context.Context, dataset *catalog.Dataset, partial 
 	export.CatalogUnconfirmed = s.catalog.Recheck(ctx, "load") != nil
 	mayLackLoads := anySilent && export.CatalogUnconfirmed
 	view := s.catalog.View()
-	changes, err := s.catalog.Changes()
-	if err != nil {
-		return err
-	}
-	if s.catalog.View().DatasetByID(dataset.ID).IsDeleted() {
+	if view.DatasetByID(dataset.ID).IsDeleted() {
 		return apitypes.Errorf(http.StatusNotFound, catalog.CodeUnknownDataset, "the dataset %s was deleted during its export", export.Dataset)
 	}
-	export.Changes, export.HasShare = changes, s.catalog.View().DatasetByID(dataset.ID).Schema.Unit.PatientShare > 0
 	export.IsLostUser = view.IsLostUser
+	export.Changes, export.HasShare = s.catalog.Changes(view.Version), view.DatasetByID(dataset.ID).Schema.Unit.PatientShare > 0
 	for index, state := range states {
 		if state.Err != nil {
 			absent := mayLackLoads || hasDaysOn(view, dataset.ID, index)
@@ -77,7 +73,7 @@ func (s *Service) Export(ctx context.Context, dataset *catalog.Dataset, partial 
 		export.Shards = append(export.Shards, shard)
 	}
 	export.FirstKey = s.catalog.ReceiptKey(0).Public().(ed25519.PublicKey)
-	return export.Write(w, s.catalog.ReceiptKey(uint64(len(export.Changes))))
+	return export.Write(w, s.catalog.ReceiptKey(view.Version))
 }
 
 // hasDaysOn reports whether any of a shard's days was ever loaded into a dataset, or may have a wide charge.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"strings"
 
 	"ration/internal/admission"
 	"ration/internal/apitypes"
@@ -49,6 +50,19 @@ var catalogStatuses = map[string]int{
 // Explain turns an error into what the caller is told. Its Status is its class, such as forbidden or overloaded.
 // The text of an unexpected error goes only to the log, as nobody has checked what it reveals.
 func Explain(err error, logger *slog.Logger, route string) *apitypes.Error {
+	failure := classify(err, logger, route)
+	if len(failure.Message) <= mostMessageBytes {
+		return failure
+	}
+	short, end := *failure, len(failure.Message)-mostMessageBytes/2
+	short.Message = strings.ToValidUTF8(failure.Message[:mostMessageBytes/2]+" … "+failure.Message[end:], "")
+	return &short
+}
+
+// mostMessageBytes bounds a refusal that quotes its request. Its start says what is wrong, and its end what to do.
+const mostMessageBytes = 8 << 10
+
+func classify(err error, logger *slog.Logger, route string) *apitypes.Error {
 	if failure, ok := errors.AsType[*apitypes.Error](err); ok {
 		return failure
 	}

@@ -59,11 +59,11 @@ func (c *call) readBody(limitBytes int64) ([]byte, error) {
 	if c.request.ContentLength > limitBytes {
 		return nil, &http.MaxBytesError{Limit: limitBytes}
 	}
-	size := int64(firstReadBytes)
+	room := limitBytes + 1 // with a byte in which to find the end
 	if c.request.ContentLength >= 0 {
-		size = min(size, c.request.ContentLength+1)
+		room = c.request.ContentLength + 1
 	}
-	body, data := http.MaxBytesReader(c.writer, io.NopCloser(&steadyBody{call: c}), limitBytes), make([]byte, 0, size)
+	body, data := http.MaxBytesReader(c.writer, io.NopCloser(&steadyBody{call: c}), limitBytes), make([]byte, 0, min(firstReadBytes, room))
 	for {
 		count, err := body.Read(data[len(data):cap(data)])
 		data = data[:len(data)+count]
@@ -80,7 +80,7 @@ func (c *call) readBody(limitBytes int64) ([]byte, error) {
 			if err := c.admitted.Receiving(c.ctx, int64(len(data))); err != nil {
 				return nil, err
 			}
-			data = append(make([]byte, 0, 2*len(data)), data...)
+			data = append(make([]byte, 0, max(len(data)+1, int(min(2*int64(len(data)), room)))), data...)
 		}
 	}
 }

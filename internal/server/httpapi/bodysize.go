@@ -9,6 +9,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"ration/internal/apitypes"
+	"ration/internal/server/door"
 )
 
 // A body is admitted by its length, but two bytes of a list can decode to a struct of hundreds. So the lists and maps
@@ -22,45 +23,71 @@ const (
 
 var errLongLists = apitypes.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "the body's lists have more entries than any request may; shorten them")
 
+// mostTextBytes bounds a text, which a refusal may quote at five times its size, and the catalog may store. Only a definition of ATLAS may be longer.
+const mostTextBytes = door.MaxRequestBytes
+
+var errLongText = apitypes.Errorf(http.StatusRequestEntityTooLarge, "body_too_large", "a text or a number in the body is over the limit of %d KiB; shorten it", mostTextBytes>>10)
+
+// weigher reads JSON, and has a refusal once that would take too much memory.
+type weigher struct {
+	*jsontext.Decoder
+	left, longest int // the bytes for the remaining lists, and for any one text
+	refusal       error
+}
+
 // checkListSizes refuses JSON that would take too much memory in the value into. It leaves bad syntax to the decoder.
 func checkListSizes(data []byte, into any) error {
 	if len(data) <= firstReadBytes {
 		return nil
 	}
-	left := min(spareListBytes+listBytesPerByte*len(data), mostListBytes)
-	decoder := jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
-	if weighNext(decoder, reflect.TypeOf(into), &left); left < 0 {
-		return errLongLists
+	w := weigher{left: min(spareListBytes+listBytesPerByte*len(data), mostListBytes), longest: mostTextBytes}
+	if _, isDefinition := into.(*apitypes.AtlasRequest); isDefinition {
+		w.longest = len(data)
 	}
-	return nil
+	w.Decoder = jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	w.weighNext(reflect.TypeOf(into))
+	return w.refusal
 }
 
-// weighNext takes what the decoder's next value needs, as this Go type, from the bytes that are left. It reports whether to go on.
-func weighNext(decoder *jsontext.Decoder, goType reflect.Type, left *int) bool {
-	kind := decoder.PeekKind()
+// allows reports whether a text of some length is short enough.
+func (w *weigher) allows(length int) bool {
+	if length > w.longest {
+		w.refusal = errLongText
+	}
+	return w.refusal == nil
+}
+
+// weighNext takes what the next value needs, as this Go type, from the bytes that are left. It reports whether to go on.
+func (w *weigher) weighNext(goType reflect.Type) bool {
+	kind := w.PeekKind()
 	if kind != '{' && kind != '[' {
-		return decoder.SkipValue() == nil
+		value, err := w.ReadValue()
+		return err == nil && (goType == reflect.TypeFor[[]byte]() || w.allows(len(value))) // nothing quotes bytes
 	}
 	for goType.Kind() == reflect.Pointer {
 		goType = goType.Elem()
-		*left -= int(goType.Size())
+		w.left -= int(goType.Size())
 	}
-	_, err := decoder.ReadToken()
-	for err == nil && decoder.PeekKind() != '}' && decoder.PeekKind() != ']' {
-		var name jsontext.Token
+	_, err := w.ReadToken()
+	for err == nil && w.PeekKind() != '}' && w.PeekKind() != ']' {
+		var name string
 		if kind == '{' {
-			if name, err = decoder.ReadToken(); err != nil {
+			token, err := w.ReadToken()
+			if name = token.String(); err != nil || !w.allows(len(name)) {
 				return false
 			}
 		}
-		member := memberType(goType, strings.ToLower(strings.ToUpper(name.String())))
+		member := memberType(goType, strings.ToLower(strings.ToUpper(name)))
 		if goType.Kind() != reflect.Struct {
-			*left -= int(member.Size())
+			w.left -= int(member.Size())
 		}
-		if *left < 0 || !weighNext(decoder, member, left) {
+		if w.left < 0 {
+			w.refusal = errLongLists
+		}
+		if w.refusal != nil || !w.weighNext(member) {
 			return false
 		}
 	}
-	_, err = decoder.ReadToken()
+	_, err = w.ReadToken()
 	return err == nil
 }

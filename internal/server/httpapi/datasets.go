@@ -1,9 +1,9 @@
 package httpapi
 
 import (
-	"io"
 	"net/http"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/budget"
 	"ration/internal/catalog"
@@ -24,20 +24,20 @@ type datasetRoutes struct {
 
 func (h *datasetRoutes) addDatasetRoutes(s *Server) {
 	handleChange(s, route{
-		name: "createDataset", method: http.MethodPost, path: "/v1/datasets", roles: catalog.Steward,
+		name: "createDataset", method: http.MethodPost, path: "/v1/datasets", roles: catalog.Steward, hasSchemas: true,
 		summary: "Create a dataset",
 	}, h.createDataset)
 	handleChange(s, route{
 		name: "updateDataset", method: http.MethodPut, path: "/v1/datasets/{name}/schema", roles: catalog.Steward,
 		summary: "Add values, columns, tables and lookups to a dataset",
 	}, h.updateDataset)
-	s.handle(route{
-		name: "listDatasets", method: http.MethodGet, path: "/v1/datasets", roles: catalog.AllRoles, witness: nobody, response: apitypes.DatasetList{},
+	handleJSON(s, route{
+		name: "listDatasets", method: http.MethodGet, path: "/v1/datasets", roles: catalog.AllRoles, witness: nobody, hasSchemas: true,
 		summary: "List the datasets",
 		query:   []parameter{{"loaded", "If true, only those with a loaded day, which can be listed while the catalog has no majority.", false}},
 	}, h.listDatasets)
 	handleJSON(s, route{
-		name: "getDataset", method: http.MethodGet, path: "/v1/datasets/{name}", roles: catalog.AllRoles, witness: nobody,
+		name: "getDataset", method: http.MethodGet, path: "/v1/datasets/{name}", roles: catalog.AllRoles, witness: nobody, hasSchemas: true,
 		summary: "Get a dataset's schema and loaded days",
 	}, h.getDataset)
 	handleJSON(s, route{
@@ -58,8 +58,22 @@ func (h *datasetRoutes) addDatasetRoutes(s *Server) {
 	}, h.listHolds)
 }
 
+// awaitDeclaring waits for the turn to check and store a schema, whose shared lists make it larger than its request. Release it afterwards.
+func (c *call) awaitDeclaring(declared *schema.Dataset) (*admission.Allotment, error) {
+	const copies = 16
+	if err := declared.CheckSize(); err != nil { // before any work on each column's values
+		return nil, badRequest(catalog.CodeBadSchema, "%v", err)
+	}
+	return c.server.Admission.TakeGiant(c.context(), admission.Declaring, copies*int64(declared.ValueBytes()))
+}
+
 func (h *datasetRoutes) createDataset(c *call, packed schema.Packed) (apitypes.Dataset, error) {
 	declared := packed.Unpack()
+	turn, err := c.awaitDeclaring(declared)
+	if err != nil {
+		return apitypes.Dataset{}, err
+	}
+	defer turn.Release()
 	declared.NumberColumns()
 	if err := declared.ValidateNew(); err != nil {
 		return apitypes.Dataset{}, badRequest(catalog.CodeBadSchema, "%v", err)
@@ -85,6 +99,11 @@ func (h *datasetRoutes) createDataset(c *call, packed schema.Packed) (apitypes.D
 
 func (h *datasetRoutes) updateDataset(c *call, packed schema.Packed) (apitypes.SchemaUpdate, error) {
 	file := packed.Unpack()
+	turn, err := c.awaitDeclaring(file)
+	if err != nil {
+		return apitypes.SchemaUpdate{}, err
+	}
+	defer turn.Release()
 	if err := file.Validate(); err != nil {
 		return apitypes.SchemaUpdate{}, badRequest(catalog.CodeBadSchema, "%v", err)
 	}
@@ -107,34 +126,8 @@ func (h *datasetRoutes) updateDataset(c *call, packed schema.Packed) (apitypes.S
 	return apitypes.SchemaUpdate{Name: file.Name, Changes: dataset.Schema.ChangesSince(before)}, nil
 }
 
-// listDatasets sends one schema at a time, since each may have many megabytes of codes.
-func (h *datasetRoutes) listDatasets(c *call) error {
-	var listed []*catalog.Dataset
-	err := c.read(func() (err error) {
-		if listed, err = h.visibleDatasets(c); err != nil {
-			return err
-		}
-		return c.reserveToDescribe(listed...)
-	})
-	if err != nil {
-		return err
-	}
-	body := &streamedBody{call: c, contentType: jsonType}
-	_, err = io.WriteString(body, `{"datasets":[`)
-	for i := 0; i < len(listed) && err == nil; i++ {
-		described := apitypes.NewReply(http.StatusOK, describeDataset(listed[i], c.hiddenIn(listed[i]))).Body
-		if i+1 < len(listed) {
-			described = append(described, ',')
-		}
-		_, err = body.Write(described)
-	}
-	if err == nil {
-		_, err = io.WriteString(body, "]}")
-	}
-	return body.finish(err)
-}
-
-func (h *datasetRoutes) visibleDatasets(c *call) (visible []*catalog.Dataset, err error) {
+func (h *datasetRoutes) listDatasets(c *call, _ none) (list apitypes.DatasetList, err error) {
+	list.Datasets = []apitypes.Dataset{}
 	onlyLoaded := c.request.URL.Query().Get("loaded") == "true"
 	if onlyLoaded {
 		err = c.confirmDays(day.All)
@@ -143,20 +136,10 @@ func (h *datasetRoutes) visibleDatasets(c *call) (visible []*catalog.Dataset, er
 	}
 	for _, dataset := range h.catalog.View().Datasets() {
 		if (!onlyLoaded || dataset.HasDays()) && !c.hiddenIn(dataset).CoversAll(dataset.Schema) {
-			visible = append(visible, dataset)
+			list.Datasets = append(list.Datasets, describeDataset(dataset, c.hiddenIn(dataset)))
 		}
 	}
-	return visible, err
-}
-
-// reserveToDescribe waits for the memory to encode any one of some datasets.
-func (c *call) reserveToDescribe(datasets ...*catalog.Dataset) error {
-	const encodedCopies = 6
-	largest := 0
-	for _, dataset := range datasets {
-		largest = max(largest, dataset.Schema.ValueBytes())
-	}
-	return c.server.Admission.Reserve(c.context(), encodedCopies*int64(largest))
+	return list, err
 }
 
 func (h *datasetRoutes) getDataset(c *call, _ none) (apitypes.Dataset, error) {
@@ -167,7 +150,7 @@ func (h *datasetRoutes) getDataset(c *call, _ none) (apitypes.Dataset, error) {
 	if err != nil {
 		return apitypes.Dataset{}, err
 	}
-	return describeDataset(dataset, c.hiddenIn(dataset)), c.reserveToDescribe(dataset)
+	return describeDataset(dataset, c.hiddenIn(dataset)), nil
 }
 
 func describeDataset(dataset *catalog.Dataset, hidden schema.Hidden) apitypes.Dataset {

@@ -72,7 +72,7 @@ func (h *loadRoutes) addLoadRoutes(s *Server) {
 	})
 
 	handleJSON(s, route{
-		name: "getTablesToLoad", method: http.MethodGet, path: "/v1/datasets/{name}/loads", roles: loaders,
+		name: "getTablesToLoad", method: http.MethodGet, path: "/v1/datasets/{name}/loads", roles: loaders, hasSchemas: true,
 		summary: "Get the schema and the days that a load of several tables starts from. A source's own token may ask too.",
 	}, func(c *call, _ none) (described apitypes.Dataset, _ error) {
 		dataset, err := c.dataset()
@@ -87,7 +87,7 @@ func (h *loadRoutes) addLoadRoutes(s *Server) {
 	})
 
 	handleJSON(s, route{
-		name: "beginLoad", method: http.MethodPost, path: "/v1/datasets/{name}/loads", roles: loaders,
+		name: "beginLoad", method: http.MethodPost, path: "/v1/datasets/{name}/loads", roles: loaders, hasSchemas: true,
 		summary: "Begin a load. Nothing changes until it is committed.",
 	}, func(c *call, request apitypes.LoadRequest) (apitypes.LoadTicket, error) {
 		if err := h.catalog.ExcludeOldReleases(c.context()); err != nil { // until then the catalog knows no earlier senders

@@ -30,6 +30,8 @@ type route struct {
 	timeout time.Duration
 	// largestBody replaces maxBodyBytes, if it is not zero.
 	largestBody int64
+	// hasSchemas says that the reply may have many megabytes of codes, so it is sent as it is encoded.
+	hasSchemas bool
 	// bodyIsOptional takes no body for an empty object.
 	bodyIsOptional bool
 	// refusesUnknownParameters is for a route on which a misspelt parameter would do harm.
@@ -101,16 +103,19 @@ func handleJSON[In, Out any](s *Server, r route, handler func(*call, In) (Out, e
 		if err := c.hear(r); err != nil {
 			return err
 		}
+		var out Out
 		var reply apitypes.Reply
-		err := c.read(func() error {
-			out, err := handler(c, in)
-			if err == nil {
+		err := c.read(func() (err error) {
+			if out, err = handler(c, in); err == nil && !r.hasSchemas {
 				reply = apitypes.NewReply(http.StatusOK, out)
 			}
 			return err
 		})
 		if err != nil {
 			return err
+		}
+		if r.hasSchemas {
+			return c.replyWithSchemas(out)
 		}
 		return c.reply(reply)
 	})

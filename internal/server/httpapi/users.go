@@ -35,6 +35,7 @@ func (h *userRoutes) addUserRoutes(s *Server) {
 	handleChange(s, route{
 		name: "changeUser", method: http.MethodPatch, path: "/v1/users/{user}", roles: catalog.Operator,
 		summary: "Change a user's roles or groups, or admit a user of the sign-on provider again", changesTokens: true,
+		largestBody: 64 << 10, // every node keeps the groups in memory
 	}, h.changeUser)
 	handleChange(s, route{
 		name: "addToken", method: http.MethodPost, path: "/v1/users/{user}/tokens", roles: catalog.Operator,

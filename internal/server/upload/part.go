@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -12,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"ration/internal/admission"
 	"ration/internal/apitypes"
 	"ration/internal/bucket"
 	"ration/internal/catalog"
@@ -41,10 +41,25 @@ type Part struct {
 	SizeBytes int64
 }
 
+// receive reads the body. Announcing a large one allocates little.
+func (p Part) receive() ([]byte, error) {
+	start := make([]byte, min(p.SizeBytes, firstReadBytes))
+	if _, err := io.ReadFull(p.Body, start); err != nil || p.SizeBytes <= firstReadBytes {
+		return start, err
+	}
+	whole := make([]byte, p.SizeBytes)
+	_, err := io.ReadFull(p.Body, whole[copy(whole, start):])
+	return whole, err
+}
+
 // Upload stores a part's rows, as one parcel for each bucket. It reads no stored row.
 func (s *Service) Upload(ctx context.Context, user *catalog.User, dataset *catalog.Dataset, part Part) (reply apitypes.UploadReply, err error) {
 	if part.SizeBytes <= 0 || part.SizeBytes > apitypes.MaxUploadBytes {
 		return reply, apitypes.Errorf(http.StatusRequestEntityTooLarge, "bad_upload_size", "an upload needs a Content-Length of 1 to %d bytes; send fewer days at once", apitypes.MaxUploadBytes)
+	}
+	if most := s.admission.MostUploadBytes() / uploadCopies; part.SizeBytes > max(most, firstReadBytes) {
+		return reply, apitypes.Errorf(http.StatusRequestEntityTooLarge, "bad_upload_size", "the rows from %s take %d MiB, and this node has the memory for %d MiB at once; "+
+			"check the day's column, or ask the operator for nodes with more memory", part.First, part.SizeBytes>>20, max(most, firstReadBytes)>>20)
 	}
 	dataset, t, err := s.open(ctx, user, dataset, part.LoadID)
 	if err != nil {
@@ -56,23 +71,28 @@ func (s *Service) Upload(ctx context.Context, user *catalog.User, dataset *catal
 		return reply, err
 	}
 	defer memory.Release()
-	// Announcing a large body allocates little.
-	received := bytes.NewBuffer(make([]byte, 0, min(part.SizeBytes, firstReadBytes)+bytes.MinRead))
-	if _, err := io.CopyN(received, part.Body, part.SizeBytes); err != nil {
+	received, err := part.receive()
+	if err != nil {
 		return reply, apitypes.Errorf(http.StatusServiceUnavailable, "upload_cut_short", "the upload was cut short; send it again")
 	}
 	if published(dataset, t) != 0 || dataset.HasReceived(t.loadID()) {
 		return reply, apitypes.Errorf(http.StatusConflict, apitypes.CodeLoadPublished, "this load is already published; begin another")
 	}
+	giant, err := s.admission.TakeGiant(ctx, admission.Uploading, uploadCopies*part.SizeBytes) // only now, so that a slow sender holds up nobody
+	if err != nil {
+		return reply, err
+	}
+	defer giant.Release()
 	var parcels []catalog.Parcel
 	var files [][]byte
 	merged := map[uint64]uint64{}
-	cut := func() { parcels, files, err = t.cutIntoParcels(dataset, part.First, received.Bytes(), merged) }
+	cut := func() { parcels, files, err = t.cutIntoParcels(dataset, part.First, received, merged) }
 	if ended := s.admission.Cores.Compute(ctx, time.Duration(part.SizeBytes)*byteTime, cut); ended != nil {
 		return reply, ended
 	} else if err != nil {
 		return reply, err
 	}
+	giant.Release()
 	if err := s.putAll(ctx, dataset, t, parcels, files); err != nil {
 		return reply, explain(err)
 	}
@@ -183,7 +203,7 @@ func (t ticket) checkFutureDay(dataset *catalog.Dataset, rows bucket.DayRows) er
 	return nil
 }
 
-// deal gives each bucket the rows of its patients, in their order.
+// deal gives each bucket the rows of its patients, in their order. It takes each column from rows as it goes, so that they are not held twice.
 func deal(rows bucket.DayRows, buckets []bucket.Range) []bucket.DayRows {
 	positions, usual := make([][]int32, len(buckets)), len(rows.Patients)/len(buckets)
 	for i := range positions {
@@ -202,7 +222,13 @@ func deal(rows bucket.DayRows, buckets []bucket.Range) []bucket.DayRows {
 	}
 	shares := make([]bucket.DayRows, len(buckets))
 	for i, own := range positions {
-		shares[i] = rowsAt(rows, own)
+		shares[i] = rowsAt(bucket.DayRows{Day: rows.Day, Rows: column.Rows{Patients: rows.Patients}, Keys: rows.Keys}, own)
+	}
+	for c, codes := range rows.Codes {
+		rows.Codes[c] = nil
+		for i, own := range positions {
+			shares[i].Codes = append(shares[i].Codes, pick(codes, own))
+		}
 	}
 	return shares
 }
