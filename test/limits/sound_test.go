@@ -126,7 +126,7 @@ func TestSlowReadersOfLargeRepliesKeepWithinMemory(t *testing.T) {
 			var readers sync.WaitGroup
 			responses := make([]*http.Response, short(8, 40))
 			for i := range responses {
-				readers.Go(func() { responses[i], _ = s.open(s.tokens[user], request{method: http.MethodGet, path: path(user)}) })
+				readers.Go(func() { responses[i], _ = s.open(s.tokens[user], request{method: http.MethodGet, path: path(user)}) }) //nolint:bodyclose // read does
 			}
 			readers.Wait()
 			served := 0

@@ -14,7 +14,9 @@ import (
 
 // asItGoes encodes as apitypes.NewReply does, but holds no whole schema's text. The values belong to the catalog, so a slow reader costs nothing.
 var asItGoes = json.JoinOptions(jsonv1.DefaultOptionsV1(), jsontext.EscapeForHTML(false), json.WithMarshalers(
-	json.MarshalToFunc(func(encoder *jsontext.Encoder, d *schema.Dataset) error { return json.MarshalEncode(encoder, d.InFull()) })))
+	json.MarshalToFunc(func(encoder *jsontext.Encoder, d *schema.Dataset) error {
+		return json.MarshalEncode(encoder, d.InFull())
+	})))
 
 // replyWithSchemas replies 200. A short reply is sent like any other.
 func (c *call) replyWithSchemas(value any) error {

@@ -192,7 +192,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 		Release: catalog.ThisRelease, Stop: stop, Self: n.transport.Self(), Founding: n.restores.Founding,
 		Seeds: slices.Collect(maps.Keys(n.config.Peers)), Network: removalWatch{n.transport, n, stop},
 		FirstReceiptKey: identity.ReceiptKey, MostSchemaBytes: size.MostSchemaBytes(),
-		StaleAfter:      n.config.CatalogStaleAfter, CheckNotRestored: boot.checkNotRestored, Logger: n.logger,
+		StaleAfter: n.config.CatalogStaleAfter, CheckNotRestored: boot.checkNotRestored, Logger: n.logger,
 	})
 	if err != nil {
 		return err
