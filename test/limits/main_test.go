@@ -27,7 +27,10 @@ import (
 
 var all = flag.Bool("all", false, "stretch every field and parameter of every route, with more users and a larger vocabulary")
 
-func TestMain(m *testing.M) { clustertest.Main(m) }
+func TestMain(m *testing.M) {
+	_ = os.Setenv("GOMEMLIMIT", "512MiB") // as with a cache that is half full, so that a node's peak shows live memory and not garbage
+	clustertest.Main(m)
+}
 
 const (
 	memoryMiB = 1024
@@ -55,7 +58,6 @@ func start(t *testing.T) *site {
 	if _, err := os.Stat("/proc/self/status"); err != nil {
 		t.Skip("only Linux reports a process's peak of memory")
 	}
-	t.Setenv("GOMEMLIMIT", "512MiB") // as with a cache that is half full, so that a peak shows live memory and not garbage
 	s := &site{t: t, Cluster: clustertest.Start(t, clustertest.Options{
 		Nodes: 1, Vault: "file://" + t.TempDir(), Configure: func(config *node.Config) { config.MemoryMiB = memoryMiB },
 	})}
@@ -183,7 +185,7 @@ func (s *site) together(name string, run func(user int) (outcome string)) {
 }
 
 // watch asks for the status and the metrics until a channel is closed, and returns the node's peak of memory.
-func (s *site) watch(name string, ended <-chan struct{}) (peak int) {
+func (s *site) watch(name string, ended <-chan struct{}) int {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	probes.Go(func() {
@@ -201,6 +203,10 @@ func (s *site) watch(name string, ended <-chan struct{}) (peak int) {
 			}
 		}
 	})
+	return s.awaitPeak(ended)
+}
+
+func (s *site) awaitPeak(ended <-chan struct{}) (peak int) {
 	for {
 		select {
 		case <-ended:

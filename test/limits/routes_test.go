@@ -1,6 +1,7 @@
 package limits
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"ration/client"
@@ -200,6 +202,7 @@ func soundPath(o operation) string {
 }
 
 func TestEachRouteTakesItsLargestInput(t *testing.T) {
+	t.Parallel()
 	s, provider := start(t), oidctest.Start(t)
 	s.loadOMOP(20_000)
 	var api document
@@ -236,7 +239,7 @@ func (s *site) stretchParameters(o operation, described body) {
 	long := strings.Repeat("%7F", 5000)
 	for _, p := range o.Parameters {
 		switch {
-		case p.In == "path" && strings.Contains(o.path, "{"+p.Name+"}"):
+		case p.In == "path" && strings.Contains(o.path, "{"+p.Name+"}") && *all:
 			named := o
 			named.path = strings.Replace(o.path, "{"+p.Name+"}", long, 1)
 			s.flood("long "+p.Name, func(int) request { return request{o.method, soundPath(named), []byte(described.sound)} })
@@ -246,7 +249,7 @@ func (s *site) stretchParameters(o operation, described body) {
 			widest = append(widest, p.Name+"=9999-12-31")
 		case p.Schema.Type == "integer" && p.Name != "seconds" && p.Name != "seen":
 			widest = append(widest, p.Name+"="+largestNumber)
-		case p.In == "query" && p.Schema.Type == "string":
+		case p.In == "query" && p.Schema.Type == "string" && *all:
 			s.flood("long "+p.Name, func(int) request {
 				return request{o.method, soundPath(o) + "?" + p.Name + "=" + long, []byte(described.sound)}
 			})
@@ -259,15 +262,15 @@ func (s *site) stretchParameters(o operation, described body) {
 	}
 }
 
-var spaces = []byte(strings.Repeat(" ", 200*miB+1))
+var spaces = sync.OnceValue(func() []byte { return bytes.Repeat([]byte(" "), 200*miB+1) })
 
 func (s *site) stretchBody(api document, o operation, described body) {
-	past := s.insist(s.AdminToken, request{o.method, soundPath(o), spaces[:described.limit+1]})
+	past := s.insist(s.AdminToken, request{o.method, soundPath(o), spaces()[:described.limit+1]})
 	if past.status != http.StatusRequestEntityTooLarge {
 		s.t.Errorf("a byte past the limit got %d %.200s", past.status, past.start)
 	}
 	if described.sound == "" {
-		s.flood("no rows", func(int) request { return request{o.method, soundPath(o), spaces[:described.limit]} })
+		s.flood("no rows", func(int) request { return request{o.method, soundPath(o), spaces()[:described.limit]} })
 		return
 	}
 	var sound any

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -34,6 +35,7 @@ func (s *site) describe(dataset string) {
 }
 
 func TestTheLargestSchemasAreStoredAndServed(t *testing.T) {
+	t.Parallel()
 	const size = 8*miB - 20*kiB
 	codes := `{"name":"c","type":"category","values":[` + times(100_000, ",", `"code#"`) + `]}`
 	lookup := func(pattern string) string {
@@ -74,24 +76,14 @@ func TestTheLargestSchemasAreStoredAndServed(t *testing.T) {
 }
 
 func TestTheLargestUploadsAreStored(t *testing.T) {
+	t.Parallel()
 	for _, columns := range []int{1, 200} {
 		t.Run(fmt.Sprint(columns, " columns"), func(t *testing.T) {
 			s := start(t)
 			s.must(request{http.MethodPost, "/v1/datasets", schemaOf("rows", times(columns, ",", `{"name":"c#","type":"category","values":["a"]}`), "")}, nil)
 			for _, size := range []int{16 * miB, 63 * miB, apitypes.MaxUploadBytes - miB} {
-				rows := column.Rows{Patients: make([]uint64, size/(8+columns))}
-				for i := range rows.Patients {
-					rows.Patients[i] = uint64(i+1) * 0x9e3779b97f4a7c15
-				}
-				for codes := make([]uint32, len(rows.Patients)); len(rows.Codes) < columns; {
-					rows.Codes = append(rows.Codes, codes)
-				}
-				body, err := ingest.AppendDay(nil, rows)
-				clustertest.Must(t, err)
-				var ticket apitypes.LoadTicket
-				s.must(request{http.MethodPost, "/v1/datasets/rows/loads", []byte(`{"id_rules":2,"sends_all_rows":true,"from":"` + firstDay + `","to":"` + firstDay + `"}`)}, &ticket)
-				load := "/v1/datasets/rows/loads/" + ticket.ID
-				upload := request{http.MethodPut, load + "/days/" + firstDay, body}
+				load := s.beginLoad(1)
+				upload := request{http.MethodPut, load + "/days/" + firstDay, s.dayOfRows(0, size/(8+columns), columns)}
 				s.flood(fmt.Sprint(size/miB, " MiB"), func(int) request { return upload })
 				var part apitypes.UploadReply
 				if got := s.insist(s.AdminToken, upload); got.status == http.StatusOK && (*all || size == 16*miB) {
@@ -107,6 +99,7 @@ func TestTheLargestUploadsAreStored(t *testing.T) {
 }
 
 func TestSlowReadersOfLargeRepliesKeepWithinMemory(t *testing.T) {
+	t.Parallel()
 	s := start(t)
 	s.loadOMOP(short(20_000, 2_000_000))
 	ids := make([]string, len(s.tokens))
@@ -138,7 +131,7 @@ func TestSlowReadersOfLargeRepliesKeepWithinMemory(t *testing.T) {
 			return fmt.Sprint(served, " served")
 		})
 	}
-	piece := spaces[:16*miB]
+	piece := spaces()[:16*miB]
 	s.flood("a piece of a vocabulary", func(int) request {
 		return request{http.MethodPut, fmt.Sprintf("/v1/vocabularies/pieces/%x", sha256.Sum256(piece)), piece}
 	})
@@ -160,4 +153,48 @@ func TestAnExportHoldsOneRevisionOfASchemaAtATime(t *testing.T) {
 	}
 	s.flood("exports", func(int) request { return request{method: http.MethodGet, path: "/v1/datasets/large/audit"} })
 	s.restart()
+}
+
+func TestKnownALoadOfTooManyPatientsPassesTheNodesMemory(t *testing.T) {
+	if !*all {
+		t.Skip("KNOWN BUG: a commit's memory is not admitted; showing that takes 3 GB, so it needs -all")
+	}
+	s := start(t)
+	s.must(request{http.MethodPost, "/v1/datasets", schemaOf("rows", `{"name":"c","type":"category","values":["a"]}`, "")}, nil)
+	const days, rows = 3, 7_000_000
+	load, commit := s.beginLoad(days), apitypes.CommitRequest{Clamps: make([]trim.Clamps, days)}
+	for i := range days {
+		var part apitypes.UploadReply
+		s.must(request{http.MethodPut, fmt.Sprintf("%s/days/2025-01-%02d", load, 1+i), s.dayOfRows(i*rows, rows, 1)}, &part)
+		commit.Parts = append(commit.Parts, part.Part)
+	}
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		s.send(s.AdminToken, request{http.MethodPost, load + "/commit", encode(commit)})
+	}()
+	peak := s.awaitPeak(ended)
+	if peak != 0 && peak <= memoryMiB {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skipf("KNOWN BUG: the commit took the node to %d MiB", peak)
+}
+
+// beginLoad returns the path of a load of the first days of 2025 into the dataset rows.
+func (s *site) beginLoad(days int) string {
+	var ticket apitypes.LoadTicket
+	asked := fmt.Appendf(nil, `{"id_rules":2,"sends_all_rows":true,"from":"2025-01-01","to":"2025-01-%02d"}`, days)
+	s.must(request{http.MethodPost, "/v1/datasets/rows/loads", asked}, &ticket)
+	return "/v1/datasets/rows/loads/" + ticket.ID
+}
+
+// dayOfRows returns an upload with a row for each of some consecutive patients.
+func (s *site) dayOfRows(first, count, columns int) []byte {
+	rows := column.Rows{Patients: make([]uint64, count), Codes: slices.Repeat([][]uint32{make([]uint32, count)}, columns)}
+	for i := range rows.Patients {
+		rows.Patients[i] = uint64(first+i+1) * 0x9e3779b97f4a7c15
+	}
+	body, err := ingest.AppendDay(nil, rows)
+	clustertest.Must(s.t, err)
+	return body
 }

@@ -160,6 +160,7 @@ func largestFamily(t *testing.T, folder string) (root string) {
 }
 
 func TestEachKindOfStatementTakesItsLargestInput(t *testing.T) {
+	t.Parallel()
 	s := start(t)
 	for _, st := range queries(largestFamily(t, s.loadOMOP(short(20_000, 2_000_000)))) {
 		t.Run(st.name, func(t *testing.T) {
