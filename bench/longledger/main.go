@@ -108,10 +108,12 @@ func partOn(shard int, charge ledger.Charge) ledger.Charge {
 	return charge
 }
 
-func changes() (changes []apitypes.Change) {
+func changes(yield func(apitypes.Change, error) bool) {
+	version, isWanted := uint64(0), true
 	add := func(change apitypes.Change) {
-		change.Version = uint64(len(changes) + 1)
-		changes = append(changes, change)
+		version++
+		change.Version = version
+		isWanted = isWanted && yield(change, nil)
 	}
 	for analyst := range uint32(analysts) {
 		add(apitypes.Change{Kind: "add_user", User: nameOf(analyst + 1)})
@@ -123,7 +125,6 @@ func changes() (changes []apitypes.Change) {
 	}
 	add(apitypes.Change{Kind: "create_dataset", Dataset: "visits", Schema: declared})
 	add(apitypes.Change{Kind: "load", Dataset: "visits", From: &loaded.First, To: &loaded.Last})
-	return changes
 }
 
 // exportOf returns the ledger after so many jobs, and where each was charged.
@@ -142,7 +143,7 @@ func exportOf(jobs int) (*audit.Export, []receipt.Charge) {
 		home := int(charge.Home)
 		places[job] = receipt.Charge{Chain: bytes.Clone(chains[home][:]), Charges: uint64(len(logs[home])), Shard: home}
 	}
-	export := &audit.Export{Dataset: "visits", FirstKey: key.Public().(ed25519.PublicKey), Changes: changes()}
+	export := &audit.Export{Dataset: "visits", FirstKey: key.Public().(ed25519.PublicKey), Changes: changes}
 	for index, charged := range logs {
 		shard := audit.Shard{Settled: uint64(len(charged)), Charges: uint64(len(charged)), Chain: chains[index][:]}
 		shard.Log = func(yield func(ledger.Charge, error) bool) {
