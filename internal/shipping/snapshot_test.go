@@ -235,24 +235,38 @@ func pauseInSnapshot(t *testing.T) *member {
 	return m
 }
 
+// sweepAndPause lets a successor run until it deletes something. Just before that, or at the end, a paused leader finishes its snapshot.
+func sweepAndPause(paused, next *member) {
+	wake := sync.OnceFunc(func() {
+		paused.files.refuses, paused.files.beforeDelete = nil, nil
+		paused.runFor(time.Second)
+	})
+	paused.files.beforeDelete = wake
+	for end := next.now.Add(time.Minute); paused.shipped == 0 && next.now.Before(end); {
+		next.runFor(time.Millisecond)
+	}
+	wake()
+}
+
 func TestASweepThatIsPausedSpoilsNoRecord(t *testing.T) {
 	for _, wasRemoved := range []bool{false, true} {
 		paused := pauseInSnapshot(t)
-		wake := sync.OnceFunc(func() {
-			paused.files.refuses, paused.files.beforeDelete = nil, nil
-			paused.runFor(time.Second)
-		})
-		paused.files.beforeDelete = wake
 		next := paused.copy()
 		if wasRemoved {
 			next.index++
 			next.shipper.Regroup(next.index)
 			next = next.successor()
 		}
-		for end := next.now.Add(time.Minute); paused.shipped == 0 && next.now.Before(end); {
-			next.runFor(time.Millisecond)
-		}
-		wake()
+		sweepAndPause(paused, next)
 		paused.expectAllShipped()
 	}
+}
+
+func TestKnownACopyOfAWholeGroupCanSweepTheOriginalsSnapshot(t *testing.T) {
+	original := pauseInSnapshot(t)
+	sweepAndPause(original, original.successor())
+	if isWhole, _ := CanRestore(original.sound(), 1); isWhole {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skip("KNOWN BUG: all of its own voters follow the copy's leader, which so takes the original's for deposed")
 }

@@ -9,4 +9,6 @@ The first wakes, finds room, finishes, and lands a record that names the snapsho
 
 **Fix.** It sweeps another's snapshot only once every voter has answered it in its term. [The argument](../resuming-uploads.md#why-that-is-safe) has the rule and its price.
 
+**What is left.** Raft can't fence a leader of a cloned group: `TestKnownACopyOfAWholeGroupCanSweepTheOriginalsSnapshot`. Only never sweeping without a write would close that, and a vault that 0.6.0 has filled would then stay full.
+
 **Tests.** `TestASweepThatIsPausedSpoilsNoRecord`, in which the restore lacked a part before the fix, and `TestAMachineLearnsWhenEveryVoterFollowsIt`.
