@@ -18,6 +18,7 @@ So a restore replays every released charge and needs no write-off, and a group t
 The old default remains as `unlocked`. Under any allowance, a leader now uses it only if both of these hold. Until then its outage is *barred*: jobs are told why they wait, and nothing that binds leaves.
 
 1. **Calls have failed.** That takes two failures, the later of them a second into the wait, or one failure three seconds in. A slow store only ever gives a barred outage, after three seconds.
+   The node's own check of the vault, which gives up after four seconds, counts as such a failure once the leader has waited three, and its call has taken twice as long as its last.
    The wait counts at most 250 ms for each turn, so a stall adds little to it, and the one call that the stall timed out is not enough.
 2. **Its log has all that the vault had at some time since the replica opened.** A backup is opened anew, so it either reads the record and is fenced, or never passes this test.
    Followers read the record once too, so a failover in an outage still works. A leader that fails the test hands over to a follower that passes it.
@@ -56,5 +57,5 @@ can both run and have its hold end within 30 seconds if it aborts, however long 
 ## The cost
 
 - By default, an outage of the vault stops all new answers, [even free ones](bugs/restore-forgets-a-free-answer.md). Paid answers are still retried. A steward can choose an allowance beforehand, but not during the outage.
-- A vault that hangs is noticed after three seconds, and not one. An allowance is then used only once a call times out, which takes up to 30 seconds.
+- A vault that hangs is noticed after three seconds, and not one. An allowance is then used once the node's own check has timed out.
 - If every replica of a shard restarts during an outage, its allowance is unusable until the vault is back.

@@ -43,7 +43,8 @@ func (l *leader) watchForOutage(sinceLastTurn time.Duration) {
 		l.waited += min(sinceLastTurn.Abs(), longestTurnGap)
 	}
 	l.owed = true
-	if node, watches := l.Env.(Watcher); watches && l.unchecked && !l.awaitsFirstReading() && node.LacksVault() {
+	isOverdue := l.waited >= SilentAfter && l.passed(2*l.lastCall, l.calledAt)
+	if node, watches := l.Env.(Watcher); watches && (l.unchecked || isOverdue) && !l.awaitsFirstReading() && node.LacksVault() {
 		l.failed = true
 	}
 	if !l.failed && l.waited < SilentAfter || l.awaitsFirstReading() {

@@ -196,3 +196,15 @@ func TestALeaderStaysOnlyWhileTheVaultFails(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderWhoseCallHangsHeedsItsNodesCheck(t *testing.T) {
+	m := startShipping(t)
+	m.log()
+	m.lacksVault = true
+	if m.idle(SilentAfter / 2); m.spends {
+		t.Error("it used the allowance before its own call was overdue")
+	}
+	if m.idle(SilentAfter); !m.spends {
+		t.Error("it waits for its own call to time out")
+	}
+}

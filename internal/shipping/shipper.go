@@ -47,7 +47,7 @@ type Booter interface {
 	Booted() bool
 }
 
-// A Watcher is an Env whose node checks the vault by calls of its own. If those fail, a new leader need not wait for its first to.
+// A Watcher is an Env whose node checks the vault by calls of its own. If those fail, a leader need not wait for its first call to, or for one that is overdue.
 type Watcher interface {
 	LacksVault() bool
 }
