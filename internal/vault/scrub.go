@@ -57,6 +57,8 @@ type Scrub struct {
 	Name string
 	// Read reads about so many bytes from a position on. Even with an error, its Next must be a position.
 	Read func(ctx context.Context, from string, mostBytes int64) (Stretch, error)
+	// Overtaken, if set, is told that another process has carried on. What this one has found may have been mended since.
+	Overtaken func()
 
 	progress progress
 	stored   []byte    // as last read or written; progress is ahead of it while there is damage
@@ -126,7 +128,9 @@ func (s *Scrub) load(ctx context.Context, store Store) error {
 	if s.stored == nil || !bytes.Equal(data, s.stored) {
 		var found progress
 		if json.Unmarshal(data, &found) == nil && found.Format == scrubFormat {
-			s.progress, s.stored = found, data
+			if s.progress, s.stored = found, data; s.Overtaken != nil {
+				s.Overtaken()
+			}
 		} else {
 			s.stored = nil
 		}

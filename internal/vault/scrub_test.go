@@ -106,3 +106,18 @@ func TestAScrubBeginsAgainIfItsProgressIsUnreadableOrFromTheFuture(t *testing.T)
 		})
 	}
 }
+
+func TestAScrubSaysWhenAnotherProcessHasCarriedOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, store, overtaken := &shelf{sizeBytes: 1e8}, NewMemory(), 0
+		first := s.run(t, store, time.Minute)
+		first.Overtaken = func() { overtaken++ }
+		for want, meanwhile := range []time.Duration{0, time.Hour} {
+			s.run(t, store, meanwhile)
+			time.Sleep(ScrubInterval)
+			if expect(t, "a step", first.Advance(t.Context(), store), nil); overtaken != want {
+				t.Errorf("after %v of another's work, it was overtaken %d times", meanwhile, overtaken)
+			}
+		}
+	})
+}

@@ -38,9 +38,9 @@ func (n *node) tendVault(ctx context.Context) {
 		"tidy the vault's vocabularies":            n.ifCatalogLeader(n.vocabularyTidier(ctx)),
 		"store the vault's keys":                   n.keySyncer(ctx),
 		"finish the vault's rebuild":               n.rebuildFinisher(ctx),
-		"read the vault's segments":                n.scrubber(ctx, "rows", n.scrubRows),
-		"check the vault's answers":                n.scrubber(ctx, "answers", n.answerScrubber()),
-		"read the vault's logs":                    n.scrubber(ctx, "logs", logScrub{n.vault, n.catalog.View}.read),
+		"read the vault's segments":                n.scrubber(ctx, &vault.Scrub{Name: "rows", Read: n.scrubRows}),
+		"check the vault's answers":                n.scrubber(ctx, n.answerScrubber()),
+		"read the vault's logs":                    n.scrubber(ctx, &vault.Scrub{Name: "logs", Read: logScrub{n.vault, n.catalog.View}.read}),
 	} {
 		loops.Go(func() { n.repeatChore(ctx, aim, do) })
 	}

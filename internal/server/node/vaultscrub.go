@@ -35,9 +35,9 @@ func (s *scrubs) overdue() (kinds []string) {
 }
 
 // scrubber returns the chore that advances a scrub, while this node leads the catalog and the vault is not being filled.
-func (n *node) scrubber(ctx context.Context, kind string, read func(context.Context, string, int64) (vault.Stretch, error)) chore {
-	scrub, store := &vault.Scrub{Name: kind, Read: read}, &fencedLink{Link: n.vault, view: n.catalog.View}
-	n.vault.scrubs.byKind.Store(kind, scrub)
+func (n *node) scrubber(ctx context.Context, scrub *vault.Scrub) chore {
+	store := &fencedLink{Link: n.vault, view: n.catalog.View}
+	n.vault.scrubs.byKind.Store(scrub.Name, scrub)
 	return n.ifCatalogLeader(func(view *catalog.View) error {
 		if view.Vault.Backfilling {
 			return nil
@@ -76,9 +76,9 @@ func (n *node) rowLister() lister {
 }
 
 // answerScrubber puts back the answers that are missing or damaged. Its position is the time before which all were read.
-func (n *node) answerScrubber() func(context.Context, string, int64) (vault.Stretch, error) {
+func (n *node) answerScrubber() *vault.Scrub {
 	walk := n.answers.NewVaultScrub()
-	return func(ctx context.Context, from string, mostBytes int64) (vault.Stretch, error) {
+	read := func(ctx context.Context, from string, mostBytes int64) (vault.Stretch, error) {
 		ctx, cancel := context.WithTimeout(ctx, scrubTimeout)
 		defer cancel()
 		view := n.catalog.View()
@@ -90,6 +90,7 @@ func (n *node) answerScrubber() func(context.Context, string, int64) (vault.Stre
 		}
 		return vault.Stretch{Next: strconv.FormatUint(walk.Position(), 10), IsLast: err == nil && walk.Position() == 0, ReadBytes: readBytes}, err
 	}
+	return &vault.Scrub{Name: "answers", Read: read, Overtaken: func() { n.vault.lacksAnswers.Store(false) }}
 }
 
 // A logScrub reads the files of each group's log in turn, and asks the group's leader to replace them if one is damaged.
