@@ -22,7 +22,7 @@ A restore's order keeps the record's snapshot, so that holds across epochs.
 A base has a lower index than its successor. [A sweep](resuming-uploads.md) leaves every snapshot alone whose index is below that of the record's, so it never meets a reused part.
 
 A reused part has the very bytes that would have been sent. So the vault keeps nothing that the machine has forgotten.
-If a file of the base is found damaged, before or after the successor is named, the leader sends a snapshot with no base.
+If a file of the base is found damaged, before or after the successor is named, the leader sends a snapshot with no base. So [a scrub's report outlasts the successor](bugs/snapshot-reuses-a-reported-part.md).
 
 ## What it gains and costs
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -66,8 +67,14 @@ func (l *leader) checkFiles() {
 	})
 }
 
-// reportName is that of an empty file, by which anybody can ask the leader to replace a snapshot and its chunks. It goes when they do.
+// reportName is that of an empty file, by which anybody can ask the leader to replace a snapshot and its chunks. It stays while a record's snapshot may reuse their parts.
 func (g Group) reportName(snapshot *Snapshot) string { return g.partName(snapshot, 0) + "-spoiled" }
+
+// isReportedBy reports whether a file is the report of a snapshot, or of its base.
+func (s *Snapshot) isReportedBy(name string) bool {
+	isOf := func(id uint64) bool { return strings.HasSuffix(name, fmt.Sprintf("-%016x-0-spoiled", id)) }
+	return strings.HasSuffix(name, "-spoiled") && (isOf(s.Id) || s.Base != 0 && isOf(s.Base))
+}
 
 // filesOf returns the names of the files that a record with a head needs, if a listing has them all.
 func filesOf(files Files, r Reading) (names []string, isReported bool, _ error) {
@@ -79,7 +86,7 @@ func filesOf(files Files, r Reading) (names []string, isReported bool, _ error) 
 		return nil, false, err
 	}
 	chunks, err := chunksOf(files, r)
-	return append(names, chunks...), slices.Contains(listed, r.Group.reportName(r.Snapshot)), err
+	return append(names, chunks...), slices.ContainsFunc(listed, r.Snapshot.isReportedBy), err
 }
 
 // partsAmong returns the names of a snapshot's parts, if a listing has them all.

@@ -134,7 +134,7 @@ func trim(files Files, group Group, snapshot *Snapshot) error {
 		return errors.Join(err, deleteAll(files, slices.DeleteFunc(names, func(name string) bool {
 			index, ok := indexIn(strings.TrimPrefix(name, folder))
 			_, isKept := slices.BinarySearch(kept, name)
-			return !ok || index >= limit || isKept
+			return !ok || index >= limit || isKept || snapshot.isReportedBy(name)
 		})))
 	}
 	return errors.Join(deleteBefore(group.snapshotFolder(), snapshot.At.Index), deleteBefore(group.chunkFolder(), snapshot.At.Index+1))

@@ -63,7 +63,7 @@ func (w *snapshotWriter) step(files Files) error {
 	return nil
 }
 
-// readBase finds the parts that may be reused. A base whose list is lost has none.
+// readBase finds the parts that may be reused. A base whose list is lost has none, and nor has one that is reported as damaged.
 func (w *snapshotWriter) readBase(files Files) error {
 	if w.base == nil || w.reusable != nil {
 		return nil
@@ -76,7 +76,9 @@ func (w *snapshotWriter) readBase(files Files) error {
 	if err != nil {
 		return err
 	}
-	w.reusable = map[string]string{}
+	if w.reusable = map[string]string{}; slices.ContainsFunc(listed, w.base.isReportedBy) {
+		return nil
+	}
 	for i, part := range list {
 		if _, isListed := slices.BinarySearch(listed, w.group.snapshotFolder()+part.Name); isListed {
 			w.reusable[string(part.Sha256)] = part.Name

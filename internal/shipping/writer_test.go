@@ -82,3 +82,20 @@ func TestADamagedPartIsNotReused(t *testing.T) {
 		t.Errorf("%v has followed %v", after.Snapshot, before.Snapshot)
 	}
 }
+
+// A scrub's report may land at any moment of a snapshot that reuses the damaged part.
+func TestAReportOfDamageOutlastsTheNextSnapshot(t *testing.T) {
+	for turns := range 25 {
+		m := startOld(t).runFor(time.Minute)
+		_, before := m.replay()
+		m.log()
+		m.runFor(time.Second)
+		m.now = m.now.Add(maxSnapshotAge)
+		m.shipper.leader.checkedAt = m.now
+		m.runFor(time.Duration(turns) * 20 * time.Millisecond)
+		m.must(ReportSpoiled(m.files, before))
+		if _, after := m.runFor(3 * leastCheckPause).replay(); after.Snapshot.Base != 0 || after.Snapshot.Id == before.Snapshot.Id {
+			t.Fatalf("after %d turns, %v has followed %v", turns, after.Snapshot, before.Snapshot)
+		}
+	}
+}

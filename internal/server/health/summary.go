@@ -72,7 +72,7 @@ func Summarize(view *catalog.View, addresses map[transport.NodeID]string, report
 		found = append(found, checkGroup(view, replica.GroupID(i), group, reports)...)
 	}
 	status.Catalog, status.Shards = groups[0], groups[1:]
-	status.Vault, status.Warnings = summarizeVault(view, reports, &found), append(status.Warnings, vaultKeyWarnings(view)...)
+	status.Vault = summarizeVault(view, reports, &found)
 	if status.Vault != nil && status.Vault.DelaySeconds >= 1 && len(status.Vault.OutOfReach) == 0 {
 		status.Warnings = append(status.Warnings, fmt.Sprintf("the vault takes %.1f s to answer, and each new job waits for it: check its store, and the network to it", status.Vault.DelaySeconds))
 	}

@@ -128,13 +128,6 @@ func checkVaultKeys(view *catalog.View, reports []Report) (found Problems) {
 	return found
 }
 
-func vaultKeyWarnings(view *catalog.View) []string {
-	if view.Vault == nil || !view.RemovedNodeHasVaultKey() || view.RemovedNodeHasVaultKey() {
-		return nil
-	}
-	return []string{"a removed node has the vault's key, which is replaced only once every node is upgraded"}
-}
-
 // checkFenced names the groups that the vault has fenced.
 func checkFenced(reports []Report) (found Problems) {
 	for _, said := range reports {

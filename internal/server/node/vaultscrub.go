@@ -142,10 +142,15 @@ func (s logScrub) read(ctx context.Context, from string, mostBytes int64) (read 
 // reportIfCurrent leaves out a record whose snapshot has been replaced, since its files may rightly be gone.
 func reportIfCurrent(files shipping.Files, record shipping.Reading) error {
 	now, err := shipping.Read(files, record.Group)
-	if err != nil || now.GetSnapshot().GetId() != record.Snapshot.Id {
+	switch {
+	case err != nil:
 		return err
+	case now.GetSnapshot().GetId() == record.Snapshot.Id:
+		return shipping.ReportSpoiled(files, record)
+	case now.GetSnapshot().GetBase() != 0:
+		return errors.New("a snapshot was replaced while it was read, by one that may have the same damage")
 	}
-	return shipping.ReportSpoiled(files, record)
+	return nil
 }
 
 // scrubTimeout ends a walk's wait for a shard that has no leader. The next try carries on.
