@@ -32,11 +32,7 @@ func TestAQuoteForetellsTheWidthOfAnInterval(t *testing.T) {
 				got := call.Run(rho, random, nil).At(at.row, a.Column)
 				ratio += (got.High - got.Low) / 2 / foretold / runs
 			}
-			most := 1.15
-			if call.Name == "logistic_regression" && rho < 100 {
-				most = 1.2 // it is 1.16
-			}
-			if !(0.85 < ratio && ratio < most) {
+			if !(0.85 < ratio && ratio < 1.15) {
 				t.Errorf("%s at a rho of %v: the interval is %.2f times as wide as foretold", call.Name, rho, ratio)
 			}
 		}

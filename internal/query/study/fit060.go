@@ -21,7 +21,7 @@ func newRegression060(familyOf func(*call) *family) func(*call) Method {
 	}
 }
 
-func (r regression060) Accuracy() Accuracy { return r.accuracyOf(1) }
+func (r regression060) Accuracy() Accuracy { return r.accuracyOf(1, usualRisk) }
 
 func (r regression060) Result(passes []Noisy) (table Table) {
 	f := r.fitTo(passes)

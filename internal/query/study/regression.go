@@ -24,15 +24,19 @@ func (r regression) MostRows() int  { return len(r.terms) }
 // Accuracy takes all the patients for one group.
 func (r regression) Accuracy() Accuracy {
 	closing := regressionShares[closingPass-1:]
-	return r.accuracyOf(math.Sqrt(closing[1].score / (closing[0].score + closing[1].score)))
+	variance := usualRisk
+	if r.ratio == "odds_ratio" {
+		variance *= 1 - usualRisk
+	}
+	return r.accuracyOf(math.Sqrt(closing[1].score/(closing[0].score+closing[1].score)), variance)
 }
 
-// accuracyOf takes the noise of the score that is used, over that of the last pass's.
-func (r regression) accuracyOf(part float64) Accuracy {
+// accuracyOf takes the noise of the score that is used, over that of the last pass's, and the variance of a usual count or test.
+func (r regression) accuracyOf(part, variance float64) Accuracy {
 	const deviationOfTest, usualSpread = 0.5, 1.0 / 8
 	curvature, spread, outcome := 1.0, usualSpread, "the outcome's deviation is an eighth of its range"
 	if r.ratio != "" {
-		curvature, spread, outcome = usualRisk, 1/math.Sqrt(usualRisk), "a tenth have the outcome"
+		curvature, spread, outcome = variance, 1/math.Sqrt(variance), "a tenth have the outcome"
 	}
 	residualUnit, _ := r.units(1)
 	score := part / (float64(r.scoreWeights[len(r.scoreWeights)-1]) * residualUnit * radius)
