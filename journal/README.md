@@ -295,6 +295,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [A second reading of the proofs for cohorts and slices](trial-of-privacy.md)
 - [Trying to learn about one patient in 0.6.0](one-patient-in-0.6.0.md)
 - [Trying to break five arguments](breaking-the-arguments.md)
+- [Making the weakened tests strict again](strict-tests.md)
 - [A trial of cohort SQL](trial-of-cohort-sql.md)
 - [A trial of the manual](trial-of-the-manual.md)
 - [A newcomer's reading of 0.6.0](newcomer-in-0.6.0.md)

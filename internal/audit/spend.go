@@ -29,6 +29,14 @@ func ReadFolds(export io.Reader) (Folds, error) {
 	return Folds{v.folds}, cmp.Or(fault, err)
 }
 
+// Newest returns the catalog's version at the last of them, or 0.
+func (f Folds) Newest() uint64 {
+	if len(f.list) == 0 {
+		return 0
+	}
+	return f.list[len(f.list)-1].version
+}
+
 // Spend returns what some claims spend on each day: on its base, and in all. A sliced part's Version is its receipt's catalog version.
 func (f Folds) Spend(claims []budget.Claim) (base, all map[day.Day]privacy.Rho) {
 	onBase, inAll, counters := totals{}, totals{}, meter{}

@@ -11,27 +11,28 @@ import (
 )
 
 // mergeOf returns the load that merges one patient of a State into another, and the rows that it moves.
-func mergeOf(s *State, dataset *schema.Dataset, from, into uint64, days day.Range, files Files) (Load, Transfer) {
-	found, rows, sent := must(s.LookUp(dataset, Lookup{Leaving: []uint64{from}, ForMerge: true, WithDays: true, MostBytes: 1 << 20}, files)), Transfer{}, Transfer{}
+func mergeOf(s *State, dataset *schema.Dataset, from, into uint64, days day.Range, files Files, rules Rules) (Load, Transfer) {
+	found, rows, sent := must(s.LookUp(dataset, Lookup{Leaving: []uint64{from}, ForMerge: true, WithDays: rules&CarriesHistory != 0, MostBytes: 1 << 20}, files)), Transfer{}, Transfer{}
 	if err := sent.UnmarshalBinary(must(found.Rows.MarshalBinary())); err != nil {
 		panic(err)
 	}
 	rows.Take(sent, func(uint64) (uint64, bool) { return into, true })
 	parcel := Parcel{must(files.Write(EncodeErasure([]uint64{from}, rows, allHashes, [saltBytes]byte{}))), days}
 	return Load{
-		Table: dataset.Tables[0], Days: days, Kind: Erase, Rules: Merges | CarriesHistory, Seed: Seed{byte(from)}, Stamp: from, Parcels: []Parcel{parcel}, Revisions: []*schema.Dataset{dataset},
+		Table: dataset.Tables[0], Days: days, Kind: Erase, Rules: rules, Seed: Seed{byte(from)}, Stamp: from, Parcels: []Parcel{parcel}, Revisions: []*schema.Dataset{dataset},
 	}, rows
 }
 
 func (h *history) mergeIDs() error {
 	first := h.random.IntN(6)
 	from, into := hashOf(first), hashOf((first+1+h.random.IntN(6))%7)
-	load, rows := mergeOf(h.hurried, h.dataset, from, into, day.Range{First: *h.twin.begins, Last: h.days.Last}, h.files)
+	rules := []Rules{Merges, Merges | CarriesHistory, Merges | CarriesHistory}[h.random.IntN(3)] // stored merges of 0.6.0 have only the first
+	load, rows := mergeOf(h.hurried, h.dataset, from, into, day.Range{First: *h.twin.begins, Last: h.days.Last}, h.files, rules)
 	leaving, staying := divide(h.twin.rows, func(r twinRow) bool { return r.patient == from })
 	h.twin.rows, h.twin.erased = staying, append(h.twin.erased, from)
 	delete(h.census, from)
 
-	if h.calm.hashes.Contains(into) && !slices.Contains(h.twin.erased, into) && h.twin.mistake != "a merge leaves the old ID's days behind" {
+	if load.follows(CarriesHistory) && h.calm.hashes.Contains(into) && !slices.Contains(h.twin.erased, into) && h.twin.mistake != "a merge leaves the old ID's days behind" {
 		h.twin.carryDays(h.dataset.Tables[0].Unit, from, into, leaving)
 	}
 
@@ -84,7 +85,7 @@ func TestAMergeIsAStepOfTheCounterWhoeverHasRows(t *testing.T) {
 	c := newClinic()
 	before := c.after(Empty(allHashes), c.load(1, 0, 2, 5), c.load(2, 40, 41, 1))
 	for _, from := range []uint64{hashOf(0), hashOf(99)} {
-		load, _ := mergeOf(before, c.dataset, from, hashOf(50), clinicDays, c.files)
+		load, _ := mergeOf(before, c.dataset, from, hashOf(50), clinicDays, c.files, Merges|CarriesHistory)
 		after := c.after(before, load)
 		if steps := countedBy(after).Steps; steps != countedBy(before).Steps+1 {
 			t.Errorf("the counter has taken %d steps", steps)
@@ -101,7 +102,7 @@ func TestAMergeThatCannotBeAppliedLosesItsDaysAndTheirRecord(t *testing.T) {
 	t.Parallel()
 	c := newClinic()
 	before := restarted(c.after(Empty(allHashes), c.load(1, 0, 2, 5), c.load(2, 40, 41, 1)), c.files)
-	load, _ := mergeOf(before, c.dataset, hashOf(0), hashOf(50), clinicDays, c.files)
+	load, _ := mergeOf(before, c.dataset, hashOf(0), hashOf(50), clinicDays, c.files, Merges|CarriesHistory)
 	loaded := []day.Range{{First: 0, Last: 2}, {First: 40, Last: 41}}
 	for _, lost := range []Name{load.Parcels[0].Name, before.parts[partKey{0, 0}].file.name} {
 		left := must(before.Lose(c.dataset, loaded, []Load{load}, func(name Name) bool { return name == lost }, c.files))
@@ -138,7 +139,7 @@ func TestARenumberedPatientKeepsEveryRowAndGetsNoDayBack(t *testing.T) {
 			return withParcel(Load{Table: dataset.Tables[0], Kind: Replace, Days: year}, files, year, rows...)
 		}
 		renumbered := func(s *State) *State {
-			merge, _ := mergeOf(s, dataset, from, into, year, files)
+			merge, _ := mergeOf(s, dataset, from, into, year, files, Merges|CarriesHistory)
 			return restarted(must(s.Apply(merge, files)), files)
 		}
 		full := must(Empty(allHashes).Apply(every(0, from), files))

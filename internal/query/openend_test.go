@@ -123,7 +123,7 @@ var tenYearsLater = strings.NewReplacer("2028-", "2038-", "2030-", "2040-", "203
 
 func TestRandomQueriesOfOpenSpansAgreeWithPostgreSQLOrAreRefused(t *testing.T) {
 	t.Parallel()
-	t.Run("far max", func(t *testing.T) { compareOpenSpans(t, withFarMax(openSpans), tenYearsLater, "9999-12-31", 2.0/3) })
+	t.Run("far max", func(t *testing.T) { compareOpenSpans(t, withFarMax(openSpans), tenYearsLater, "9999-12-31", 4.0/5) })
 	t.Run("near max", func(t *testing.T) { compareOpenSpans(t, openSpans, strings.NewReplacer(), "9999-12-31", 1.0/2) })
 	t.Run("real ends", func(t *testing.T) { compareOpenSpans(t, openSpans, strings.NewReplacer(), "2030-12-31", 1.0/2) })
 	t.Run("real ends after max", func(t *testing.T) { compareOpenSpans(t, openSpans, strings.NewReplacer(), "2032-06-17", 1.0/2) })

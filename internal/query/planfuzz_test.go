@@ -54,6 +54,9 @@ func edited(sql string, random *rand.Rand) string {
 	}
 }
 
+// MatchSharedTables is set from outside the package, since package free imports this one.
+var MatchSharedTables func(*Plan, *schema.Dataset)
+
 const queryKinds = 7
 
 var clinicWithCodes = clinic.WithLookups(clinic.Visits)
@@ -118,7 +121,7 @@ func FuzzPlanner(f *testing.F) {
 		if err != nil || charged.Hash() != plan.Hash() {
 			t.Fatalf("another plan once it is charged: %v", err)
 		}
-		if plan.Cells >= 5000 {
+		if MatchSharedTables(plan, dataset); plan.Cells >= 5000 {
 			return
 		}
 		var text []byte

@@ -53,8 +53,27 @@ var ruledOutPhrases = map[string][]string{
 	},
 }
 
+// everyStoredRow returns the rows of the next test's schema stored.
+func everyStoredRow(dataset *schema.Dataset, days day.Range) cohort.Memory {
+	first, second := dataset.Tables[0].Columns, dataset.Tables[1].Columns
+	rows := make(cohort.Memory, 2)
+	for patient := range uint32(6 * 8 * 7 * 3 * 6 * 8) {
+		rest := patient
+		choose := func(among uint32) uint32 {
+			defer func() { rest /= among }()
+			return rest % among
+		}
+		code := func(c schema.Column) uint32 { return choose(c.Null() + 1) }
+		rows[0] = append(rows[0], cohort.Row{Patient: patient, Day: days.First + day.Day(choose(6)), Codes: []uint32{code(first[0]), code(first[1]), code(first[2])}})
+		if other, c := days.First+day.Day(choose(6)), choose(8); c <= second[0].Null() {
+			rows[1] = append(rows[1], cohort.Row{Patient: patient, Day: other, Codes: []uint32{c}})
+		}
+	}
+	return rows
+}
+
 // PostgreSQL has a patient for each choice of values, so its groups are just those that the conditions allow. The schema stored has NULL in every column, as
-// a load allows. Its groups must all be listed, except that one whose key is NULL need not be, unless declared values give it too.
+// a load allows. Its groups must all be listed, though one whose key is NULL may be only once it has rows.
 func TestRandomGroupsThatAnOuterQueryCountsAreThoseOfPostgreSQLWithEveryRow(t *testing.T) {
 	t.Parallel()
 	dataset := must(schema.ParseDataset([]byte(`{name: all, cap: {rho: 1}, unit: {column: patient_id, days_per_year: 24}, tables: {
@@ -76,6 +95,7 @@ func TestRandomGroupsThatAnOuterQueryCountsAreThoseOfPostgreSQLWithEveryRow(t *t
 			"SET search_path = stored; SELECT COUNT(*), COUNT(*) FILTER (WHERE t IS NOT NULL) FROM (" + queries[i] + ") t;\n\\echo ====\n"
 	}
 	outputs, outcomes := strings.Split(postgrestest.Start(t, 0).Run(script), "====\n"), map[string]int{}
+	rows := everyStoredRow(dataset, days)
 	for i, sql := range queries {
 		var declared, stored, withValues int
 		must(fmt.Sscan(strings.Join(strings.FieldsFunc(outputs[i], func(r rune) bool { return r < '0' || r > '9' }), " "), &declared, &stored, &withValues))
@@ -88,6 +108,12 @@ func TestRandomGroupsThatAnOuterQueryCountsAreThoseOfPostgreSQLWithEveryRow(t *t
 		}
 		if outcomes["compared"]++; got < max(declared, withValues) || got > stored {
 			t.Errorf("%s: got %d, want %q", sql, got, outputs[i])
+		} else if got < stored {
+			outcomes["with rows"]++
+			plan := must(Prepare(must(Parse("SELECT COUNT(*), SUM(n) FROM ("+sql+") t")), dataset, days, hugeRho))
+			if got := runExactly(plan, dataset, rows).Rows[0][0]; got != float64(stored) {
+				t.Errorf("%s: with every row, got %v, want %d", sql, got, stored)
+			}
 		}
 		for _, sampler := range []uint32{expr.Sampler050, expr.Sampler060} {
 			older, isOutdated, err := groupsSeen(dataset, days, sql, sampler)
@@ -239,7 +265,7 @@ func TestNoGroupThatIsRuledOutHasARow(t *testing.T) {
 			}
 		}
 	}
-	if t.Log(outcomes); outcomes["ruled out"] == 0 || outcomes["too hard"] > outcomes["others"]/5 {
+	if t.Log(outcomes); outcomes["ruled out"] == 0 || outcomes["too hard"] > outcomes["others"]/6 {
 		t.Error("too few were searched")
 	}
 }

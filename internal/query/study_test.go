@@ -121,20 +121,23 @@ func TestAWholePatientLosesNoMoreToAStatisticThanItsPrice(t *testing.T) {
 	t.Parallel()
 	for _, sql := range wardStatistics {
 		plan, worst := must(Prepare(must(Parse(sql)), ward, wardDays, privacy.Ask{Rho: "0.01"})), 0.0
-		form, seed := plan.form.(*answer.Study), clinic.SeedOf(2)
+		form, seed, worstOfPass := plan.form.(*answer.Study), clinic.SeedOf(2), make([]float64, len(plan.Parts()))
 		for patient := range uint64(60) {
-			b, loss := newTwofoldBucket(ward, wardDays, randomPatients(ward, wardDays, 1, patient), lanes.MostForNewJob), 0.0
+			b := newTwofoldBucket(ward, wardDays, randomPatients(ward, wardDays, 1, patient), lanes.MostForNewJob)
 			c := plan.Compute(seed, nil)
 			for i := range plan.Parts() {
-				row, exact := form.NextRow(c.job), b.onSegments(ward)(c.Next().Program)
+				row, exact, loss := form.NextRow(c.job), b.onSegments(ward)(c.Next().Program), 0.0
 				c.Add(exact)
 				for _, moved := range answer.Released(form.Method.Passes()[i], row, exact) {
 					loss += math.Pow(moved.Float64()/plan.Noises[i].Scale, 2) / 2
 				}
+				worstOfPass[i] = max(worstOfPass[i], loss)
 			}
-			worst = max(worst, loss/(plan.Cost-plan.TimeCost).Float64())
 		}
-		if worst > 1 || worst < 0.4 && len(plan.Parts()) == 1 { // no one patient is the worst in every pass of a fit
+		for _, loss := range worstOfPass { // the price is for a patient who is the worst in every pass
+			worst += loss / (plan.Cost - plan.TimeCost).Float64()
+		}
+		if worst > 1 || worst < 0.4 {
 			t.Errorf("%s: the worst patient loses %v of the price", sql, worst)
 		}
 	}

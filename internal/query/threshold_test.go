@@ -139,13 +139,15 @@ func compareThresholds(t *testing.T, grammar map[string][]string, deepest uint64
 		if refusal, refused := errors.AsType[*Error](err); err == nil {
 			outcomes["compared"]++
 			wantSameProgramUnlessMended(t, sql)
-		} else if refused && (slices.Contains([]string{syntax.TooComplex, syntax.TooSlow, syntax.NoRows}, refusal.Code) || strings.Contains(refusal.Message, "more than 18 digits")) {
+		} else if refused && (refusal.Code == syntax.TooComplex || refusal.Code == syntax.NoRows) {
 			outcomes[refusal.Code]++
+		} else if refused && (refusal.Code == syntax.TooSlow || strings.Contains(refusal.Message, "more than 18 digits")) {
+			outcomes["too large"]++
 		} else {
 			t.Errorf("%v: %s", err, sql)
 		}
 	}
-	if t.Log(outcomes); outcomes["compared"] < len(queries)*3/4 {
+	if t.Log(outcomes); outcomes["compared"] < len(queries)*3/4 || outcomes["too large"] > len(queries)/400 {
 		t.Error("too few queries were compared")
 	}
 }

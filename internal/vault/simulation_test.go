@@ -27,7 +27,7 @@ import (
 // A seed fixes the order of the events, but not how goroutines that wake at the same moment interleave.
 
 var (
-	simulatedSeeds = flag.Int("seeds", 8, "how many histories of three stores to simulate")
+	simulatedSeeds = flag.Int("seeds", 12, "how many histories of three stores to simulate")
 	firstSeed      = flag.Int("first-seed", 1, "the first of them")
 )
 

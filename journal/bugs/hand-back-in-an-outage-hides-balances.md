@@ -9,4 +9,4 @@ The rule against moving a group in an outage looked only at whole nodes that lac
 
 **Fix.** A leader whose own calls to the vault fail no longer hands over for mere preference. It still does if it is slow, stopping or unwanted, or if another node reaches a vault that it does not. The balances then get 503 as before.
 
-**Tests.** `TestALeaderStaysOnlyWhileTheVaultFails` has the rule. On real nodes, restarting the preferred leader just before such an outage gave the 503 without the fix, and the held charge with it. That check is not in the suite, since any election would fail it.
+**Tests.** `TestALeaderStaysOnlyWhileTheVaultFails` has the rule, and `TestAMachineThatStaysIsNotHandedToThePreferredNode` that a leader heeds it. Each fails without its half of the fix. On real nodes, restarting the preferred leader just before such an outage gave the 503 without the fix, and the held charge with it. That check is not in the suite, since any election would fail it.

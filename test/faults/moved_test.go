@@ -18,11 +18,12 @@ import (
 )
 
 func TestARetryPaysOnceThoughAnUpdateMovesItsHomeWhileTheFirstIsAway(t *testing.T) {
-	t.Run("to another day", func(t *testing.T) { checkMovedRetry(t, false) })
-	t.Run("and it keeps the first day", func(t *testing.T) { checkMovedRetry(t, true) })
+	t.Run("to another day", func(t *testing.T) { checkMovedRetry(t, false, false) })
+	t.Run("and it keeps the first day", func(t *testing.T) { checkMovedRetry(t, true, false) })
+	t.Run("to a shard that was split", func(t *testing.T) { checkMovedRetry(t, false, true) })
 }
 
-func checkMovedRetry(t *testing.T, widens bool) {
+func checkMovedRetry(t *testing.T, widens, splits bool) {
 	w := newWard(t, 9, 2, 3, "immediate")
 	folder, days := t.TempDir(), []client.Day{w.days.Last - w.days.Last%28 - 1, w.days.Last - w.days.Last%28}
 	update := func(through *client.Client, due client.Day) error {
@@ -54,18 +55,25 @@ func checkMovedRetry(t *testing.T, widens bool) {
 	}
 
 	w.awaitHealthy() // so that every holder has the rows
-	w.Kill(nodesOf(days[1])[1:]...)
+	away := nodesOf(days[1])[1:]
+	heal := func() { w.Restart(away...) }
+	if splits {
+		heal = w.Split(away...)
+	} else {
+		w.Kill(away...)
+	}
 	first, other := answer(w.patient(nodesOf(days[0])...)), w.through(nodesOf(days[1])[0], w.Token)
 	w.Kill(nodesOf(days[0])[1:]...)
 	time.Sleep(3 * time.Second) // a leader that is left alone would still tell the other shard of the job
-	w.Restart(nodesOf(days[1])[1:]...)
+	heal()
 	clustertest.Await(t, func() error {
 		if err := update(other, days[1]); !apitypes.HasCode(err, "not_in_force") {
 			return fmt.Errorf("the update got %v", err)
 		}
 		return nil
 	})
-	if reply, _ := other.SubmitRaw(t.Context(), "job", job, time.Second); reply.Status == http.StatusOK {
+	// Nodes that were only split may have heard of the first answer.
+	if reply, _ := other.SubmitRaw(t.Context(), "job", job, time.Second); reply.Status == http.StatusOK && (!splits || !bytes.Equal(reply.Body, first)) {
 		t.Errorf("the retry paid again for %s", reply.Body)
 	}
 	w.Restart(nodesOf(days[0])[1:]...)

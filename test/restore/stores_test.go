@@ -87,7 +87,12 @@ func TestAnyTwoOfThreeStoresSufficeAndAnOldOneIsNotBelieved(t *testing.T) {
 	awaitProblem(t, cluster.Admin, "store file://"+s[1])
 	cluster.AwaitHealthy()
 	drill := []string{"vault", "drill", "--config", cluster.ConfigDir(1)}
-	cluster.Run(drill...)
+	clustertest.Await(t, func() error { // a copy may be on its way
+		if output := cluster.Run(drill...); strings.Contains(output, "in only two of the three") {
+			return errors.New(output)
+		}
+		return nil
+	})
 
 	each(nodes, cluster.Kill)
 	pack := filesUnder(t, s[0], "answers")[0]

@@ -96,6 +96,10 @@ func Run(ctx context.Context, admin, direct *client.Client, source io.Reader, op
 	if err != nil {
 		return nil, err
 	}
+	folds, err := r.readFolds(ctx)
+	if err != nil {
+		return nil, err
+	}
 	send := r.send
 	if r.Clients > 0 {
 		send = r.saturate
@@ -104,7 +108,7 @@ func Run(ctx context.Context, admin, direct *client.Client, source io.Reader, op
 		return nil, err
 	}
 	report := r.summarise()
-	if report.Checks, err = r.check(ctx, before); err != nil {
+	if report.Checks, err = r.check(ctx, before, folds.Newest()); err != nil {
 		return nil, err
 	}
 	return report, errors.Join(r.writeAnswers(), r.writeSample(), r.writeOutcomes())

@@ -87,6 +87,8 @@ type checker struct {
 	truth *truth // nil if the rows are not known
 	// hasSlices is false if the dataset's reuse has every job charged to the base.
 	hasSlices bool
+	// The versions of the last load that began new counters for slices, before the run and after it.
+	foldBefore, foldAfter uint64
 
 	mutex sync.Mutex
 	Checks
@@ -94,21 +96,22 @@ type checker struct {
 	charged, unsure []budget.Claim
 }
 
-func (r *replay) check(ctx context.Context, before client.Budget) (Checks, error) {
+func (r *replay) check(ctx context.Context, before client.Budget, foldBefore uint64) (Checks, error) {
 	after, err := r.cluster.Budget(ctx, r.Dataset, r.days)
 	if err != nil {
 		return Checks{}, err
 	}
 	folds, err := r.readFolds(ctx)
 	if err != nil {
-		return Checks{}, fmt.Errorf("read the loads from an audit export: %w", err)
+		return Checks{}, err
 	}
 	policy, err := r.cluster.Policy(ctx, r.Dataset)
 	if err != nil && !isForbidden(err) {
 		return Checks{}, err
 	}
 	c := &checker{replay: r, hasSlices: err != nil || policy.Reuse == "anyone"} // which is the default
-	for _, table := range r.dataset.Schema.Tables {                             // JSON leaves the mark out
+	c.foldBefore, c.foldAfter = foldBefore, folds.Newest()
+	for _, table := range r.dataset.Schema.Tables { // JSON leaves the mark out
 		table.ReservesShapes = r.dataset.HasShapes
 	}
 	if r.Rows > 0 {
@@ -194,9 +197,9 @@ func (c *checker) checkJob(o *outcome) error {
 	}
 	claim := budget.Claim{Days: plan.Days, Cost: cost, Sliced: plan.Sliced(), Wide: budget.Wide(plan.Wide)}
 	if claim.Sliced.Version = got.Receipt.Release.CatalogVersion; !o.answered() {
-		claim = claim.Whole() // nothing says between which loads it may have been charged
+		claim.Sliced.Version = c.foldAfter
 	}
-	if !c.hasSlices {
+	if !c.hasSlices || !o.answered() && c.foldBefore != c.foldAfter { // nothing says between which loads that one may have been charged
 		claim = claim.Whole()
 	}
 	if cost > 0 {

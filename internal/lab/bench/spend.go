@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -24,7 +25,10 @@ func (r *replay) readFolds(ctx context.Context) (audit.Folds, error) {
 	if isForbidden(err) {
 		return audit.Folds{}, nil
 	}
-	return folds, err
+	if err != nil {
+		return folds, fmt.Errorf("read the loads from an audit export: %w", err)
+	}
+	return folds, nil
 }
 
 func isForbidden(err error) bool {

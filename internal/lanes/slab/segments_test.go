@@ -2,6 +2,7 @@ package slab
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"ration/internal/cohort"
@@ -38,18 +39,39 @@ func stored(t *testing.T, l *Layout, table *schema.Schema, rows cohort.Memory) (
 	return segments
 }
 
+// withinLimits keeps one burst of each patient's days. Some patients fill each of those.
+func withinLimits(rows []cohort.Row, unit schema.Unit) []cohort.Row {
+	kept := map[uint32]map[day.Day]int{}
+	for _, row := range rows {
+		if row.Patient%100 == 0 {
+			rows = append(rows, slices.Repeat([]cohort.Row{row}, unit.RowsPerDay)...)
+		}
+	}
+	return slices.DeleteFunc(rows, func(row cohort.Row) bool {
+		if kept[row.Patient] == nil {
+			kept[row.Patient] = map[day.Day]int{}
+		}
+		own := kept[row.Patient]
+		if own[row.Day] == unit.RowsPerDay || own[row.Day] == 0 && len(own) == unit.Burst {
+			return true
+		}
+		own[row.Day]++
+		return false
+	})
+}
+
 // The segments are of a revision that lacks a column and a table.
 func TestSegmentsFitTheirNoisyShape(t *testing.T) {
 	const earlier = `
 name: health
 cap: {epsilon: 10, delta: 1.0e-7}
 unlock: paced
-unit: {column: patient_id, days_per_year: 300, burst: 56}
+unit: {column: patient_id, days_per_year: 100, burst: 14}
 tables:
   patients: {one_row_per: patient, columns: {sex: {type: category, values: [F, M, X]}}}
   visits:
     day: {column: seen}
-    rows_per_day: 12
+    rows_per_day: 3
     columns:
       kind: {type: category, values: [a, b, c, d]}
       cost: {type: integer, min: -5, max: 100000}
@@ -73,7 +95,7 @@ tables:
 	for _, row := range rows[1] {
 		row.Codes[2] = l.Tables[1].Columns[2].Null()
 	}
-	rows[2] = nil
+	rows[1], rows[2] = withinLimits(rows[1], dataset.Tables[1].Unit), nil
 
 	source := Segments(cohort.Segments{stored(t, l, before.Tables[0], rows), stored(t, l, before.Tables[1], rows)})
 	counts, err := Count(l, source)

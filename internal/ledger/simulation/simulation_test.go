@@ -19,7 +19,7 @@ import (
 var (
 	firstSeed        = flag.Uint64("first", 1, "the first seed")
 	seedCount        = flag.Uint64("seeds", 300, "how many seeds to run")
-	vaultSeedCount   = flag.Uint64("vault-seeds", 40, "how many seeds to run with a vault")
+	vaultSeedCount   = flag.Uint64("vault-seeds", 60, "how many seeds to run with a vault")
 	storesSeedCount  = flag.Uint64("stores-seeds", 16, "how many seeds to run with a vault of three stores")
 	slicedSeedCount  = flag.Uint64("sliced-seeds", 60, "how many seeds to run with slices")
 	wideSeedCount    = flag.Uint64("wide-seeds", 24, "how many seeds to run with wide charges")

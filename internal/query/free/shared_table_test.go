@@ -135,6 +135,9 @@ func TestExactSharedTablesGiveWhatAScanGives(t *testing.T) {
 			exact = append(exact, s.Exact(data.Scan(plan), plan.Scan.Groups()))
 		}
 		want := clinic.DecodeAnswer(selectOf(plan).result.FromTotals(blend.noises, exact, nil)) // whose margin decides which stray groups show
+		if selectOf(plan).result.DeclaredGroups() == plan.Scan.Groups() {
+			want = clinic.DecodeAnswer(querytest.Silenced(plan).Release(data.Scan(plan), privacy.Seed{}, nil))
+		}
 		same := func(a, b any) bool {
 			x, isNumber := a.(float64)
 			y, alsoNumber := b.(float64)

@@ -36,7 +36,7 @@ func TestAHighCostLeavesAFitNearWhatItIsWithNoNoise(t *testing.T) {
 func TestTheIntervalOfARareCovariateIsAsWideAsItsError(t *testing.T) {
 	t.Parallel()
 	const cohorts, rare = 120, 2
-	for name, least := range map[string]float64{"logistic_regression": 0.8, "poisson_regression": 0.75} {
+	for name, least := range map[string]float64{"logistic_regression": 0.8, "poisson_regression": 0.78} {
 		random := rand.New(rand.NewPCG(3, 4))
 		fit := func(patients int, rho float64) study.Cell {
 			c := studytest.NewCohort(patients, random)

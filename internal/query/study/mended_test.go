@@ -172,7 +172,7 @@ func mendedDescriptions() []mendedCase {
 		}, columns(numberAs("time", "days", 0, 1825), eventColumn, bands), nil, []truth{{1, "rate", 1000 * deaths / years, bounded}}}, 10_000, 100, 0.012},
 		{hiddenStratum(), 20_000, 10, 0.012},
 		{table("a narrow number", 999, func(d dice, arm float64) float64 { return d.about(140+1.5*arm, 3) }, truth{3, "smd", 0.498, 0}), 20_000, 80, 0.006},
-		{table("a mean in a wide range", 43_200, func(d dice, _ float64) float64 { return float64(d.IntN(20)) }, truth{2, "value", 9.5, bounded}), 20_000, 10, infinite},
+		{table("a mean in a wide range", 43_200, func(d dice, _ float64) float64 { return float64(d.IntN(20)) }, truth{2, "value", 9.5, bounded}), 20_000, 10, 1e5},
 		{table("a long tail", 999, func(d dice, _ float64) float64 { return 500 + 100*d.chance(0.02)*(2*d.chance(0.5)-1) }, truth{2, "sd", math.Sqrt(200), bounded}), 5000, 40, 1000},
 	}
 }

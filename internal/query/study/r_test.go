@@ -150,7 +150,7 @@ func TestRegressionsAgreeWithR(t *testing.T) {
 	} {
 		want := inR(t, "f <- "+model.inR+"; b <- summary(f)$cov.unscaled; show(rbind(coef(f), sqrt(diag(b %*% crossprod(model.matrix(f) * resid(f, 'response')) %*% b))))", c.Event, c.Time, c.Pressure, c.Arm, age, disease, rare, c.Band)
 		result := exactly(name, nil, append(model.columns, covariates...)...)
-		if len(want) != 2*len(result.Rows) || len(result.Notes) != 1 {
+		if len(want) != 2*len(result.Rows) || len(result.Notes) != 1 || !strings.Contains(result.Notes[0], "count for less") {
 			t.Fatalf("%s has %d terms and the notes %q, and R has %d terms", name, len(result.Rows), result.Notes, len(want)/2)
 		}
 		for row := range result.Rows {

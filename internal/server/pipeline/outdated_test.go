@@ -3,10 +3,12 @@ package pipeline
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"testing"
 
 	"ration/internal/apitypes"
+	"ration/internal/catalog"
 	"ration/internal/ledger/client"
 	"ration/internal/query"
 	"ration/internal/query/expr"
@@ -95,4 +97,14 @@ func TestASeriesKeepsAPaidAnswerWhoseQueryIsNowRefusedAsNoise(t *testing.T) {
 	if isObsolete, err := node.isObsolete(t.Context(), f.user, stored, request); err != nil || isObsolete {
 		t.Errorf("whether the answer is obsolete is %v, %v", isObsolete, err)
 	}
+}
+
+func TestNoJobGetsTheWrongAnswerOfAnOlderSamplerDuringAnUpgrade(t *testing.T) {
+	f, rounded := fixtureOf(t, catalog.OldestPeer, 1, immediate()), count()
+	rounded.SQL = `SELECT SUM(n) FILTER (WHERE d / 1000003.0 / 1000033 / 1000037 / 1000039 + 1 > 1)
+		FROM (SELECT EXTRACT(day FROM day)::int AS d, COUNT(*) AS n FROM visits GROUP BY 1) t`
+	if _, err := f.submit(0, "rounded", rounded); !errors.Is(err, errUpgrading) {
+		t.Errorf("got %v", err)
+	}
+	f.answered(0, "unmended", unmended())
 }

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -8,14 +9,17 @@ import (
 )
 
 func TestAnyNodeGivesAJobTheJitterThatItPaidFor(t *testing.T) {
-	f, request := newFixture(t, 1, immediate()), count()
-	request.SQL, request.Rho = "SELECT COUNT(DISTINCT patient) FROM visits", "0.0025"
-	p, err := f.nodes[0].planner.prepareWith(t.Context(), f.catalog.View(), f.user, request)
-	f.must(err)
-	finished, err := planCharged(&client.Draw{Request: *p.request(f.user, "job")}, p.dataset, unshared{})
-	f.must(err)
-	if p.Scan.Jitter == 0 || finished.Scan.Jitter != p.Scan.Jitter {
-		t.Errorf("it paid for %v, and another node gives it %v", p.Scan.Jitter, finished.Scan.Jitter)
+	f, request, seen := newFixture(t, 1, immediate()), count(), map[time.Duration]bool{0: true}
+	for _, rho := range []json.Number{"0.0025", "0.000001"} { // which buy different jitters, so that no default passes
+		request.SQL, request.Rho = "SELECT COUNT(DISTINCT patient) FROM visits", rho
+		p, err := f.nodes[0].planner.prepareWith(t.Context(), f.catalog.View(), f.user, request)
+		f.must(err)
+		finished, err := planCharged(&client.Draw{Request: *p.request(f.user, "job")}, p.dataset, unshared{})
+		f.must(err)
+		if seen[p.Scan.Jitter] || finished.Scan.Jitter != p.Scan.Jitter {
+			t.Errorf("at %s it paid for %v, and another node gives it %v", rho, p.Scan.Jitter, finished.Scan.Jitter)
+		}
+		seen[p.Scan.Jitter] = true
 	}
 }
 

@@ -1,1 +1,0 @@
-package upload_test
