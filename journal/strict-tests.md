@@ -26,23 +26,23 @@ Every statistical test here has fixed seeds, so none fails by chance while the c
 | **Storage** | | |
 | `TestSegmentsFitTheirNoisyShape` had wider limits. | Failed: its own rows broke the schema, which a build now refuses. | The old limits are back, with rows that keep them. |
 | The bucket's model ran no merge of 0.6.0. | Passed | Restored, for a third of merges |
-| The model of spans runs 16 of 150 steps. | SPAN | Too long for the suite, so it stays behind `-model.steps 150`. |
+| The model of spans runs 16 of 150 steps. | All 150 passed, in 12 minutes on shared cores. | Too long for the suite, so it stays behind `-model.steps 150`. |
 | The race detector's storm builds no unread slabs. | Not run | Right, by reading: the same storm builds them without the detector, and the storm in lanes builds under it. |
 | `cut-file-loads` showed only a cut at a row's end. | It still shows, if a schema lacks `end_with_newline`. | That open bug had no test. Restored as `cut-in-the-last-field-loads`. |
 | `patient-correction-ignored-without-a-stop` passed by another stop. | It says BUG, since it takes a held load for an ignored one. | A new script in `mended` demands the right stop, of a steward and of a token. |
 | **The ledger and the vault** | | |
 | The three stores' simulation: 8 seeds for 12 | 64 passed. | Restored |
 | Half of the vault's seeds have an allowance, for three quarters. | | 60 seeds for 40, so as many have one. |
-| The simulation excuses jobs that need a project's returned budget. | RETURNS |
+| The simulation excuses jobs that need a project's returned budget. | 200 seeds passed without the excuse. | Kept. [The rule for outages](projects.md) holds such a job back, so the old check would fail a right system in some seed. |
 | A drill fails only if a file has one copy. | | Right for the command, since a writer can die before its third write, and it reports the count. After a store is refilled, `test/restore` now waits for that count to be 0. |
 | Four restores pass `--without-store`. | | Right, by reading: each lacks a store or has an old one, and `stores_test.go` demands the refusal without the flag. |
 | `moved_test.go` had no partition. | Passed | Restored, beside the kills. A retry may get the first answer's bytes, but no others. |
 | `ration bench` took a job of unknown outcome at its whole cost. | Wrong only if a load replaces rows during the run | Restored for all other runs. No test gives it such a job. |
 | **`test/together`** | | |
-| It always gave `--allow-fewer`. | | TOGETHER |
+| It always gave `--allow-fewer`. | | **Still weaker.** `TestHospitalsNightsAcrossANewYear` and the models in `upload` demand those stops. |
 | It allows a former alarm. | | Right, by reading: the message is true, and passes only while a disk is emptied and no other alarm is up. |
 | A shared table after an erasure need only lie between two counts. | | Right, by reading: each day's table may be from before or after the erasure, so either end can occur. |
-| **Changed since 2a3c9f8f,** through LAST | | |
+| **Changed since 2a3c9f8f,** through a5ad564f | | |
 | Two tests of jobs that wait for an upgrade were deleted with the code for 0.5.0. | The gate stays for 0.6.0, and no test of the pipeline had it. | Replaced by `TestNoJobGetsTheWrongAnswerOfAnOlderSamplerDuringAnUpgrade`, which fails without the gate. |
 | `TestExactSharedTablesGiveWhatAScanGives` took its truth through the blend's own path. | Passed where no group of NULLs is hidden | Restored there |
 | `TestALargeExcerptFromBeforeAnUpgradeKeepsItsBytes` was deleted. | This release can't write such a record. | Right, by reading: a retry reads it as it reads a small excerpt. |
