@@ -17,7 +17,7 @@ type Change struct {
 	Actor   string    `json:"actor"`
 	// Kind is found, add_user, add_token, replace_tokens, revoke_tokens,
 	// create_dataset, migrate,
-	// settle, checkpoint, report_loss, acknowledge_losses, rotate_key, renew_certificate, attach_vault, decline_vault, rebuild_vault, set_allowance, restore, vault_keys, vault_stores or vault_filled.
+	// settle, settle_ids, checkpoint, report_loss, acknowledge_losses, rotate_key, renew_certificate, attach_vault, decline_vault, rebuild_vault, set_allowance, restore, vault_keys, vault_stores or vault_filled.
 	// update_dataset, configure, load, append, load_patients, erase, merge, retire, reclaim, prepare_restore, pay_for_lanes, close_dataset, reopen_dataset, delete_dataset, stop_load, expect_sources, unlock_early, arrange, raise_release,
 	// The kind restate is an order that asked for what was so already.
 	// A steward says whose patient IDs some sources use with declare_shared_ids and declare_own_ids.

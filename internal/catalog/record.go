@@ -137,6 +137,8 @@ func (c *localCopy) newRecord(entry *catalogpb.Entry, release Release) apitypes.
 		}
 	case *catalogpb.Entry_Settle:
 		r.Kind = "settle"
+	case *catalogpb.Entry_SettleIds:
+		r.Kind = "settle_ids"
 	case *catalogpb.Entry_ReportLoss:
 		r.Kind, r.Losses = "report_loss", []string{change.ReportLoss.Loss}
 		// An earlier release's change must read as its own exports showed it.

@@ -32,6 +32,7 @@ func (v *draft) restore(change *catalogpb.Restore, at time.Time) error {
 		v.windDown(at)
 	} else if change.Forfeits {
 		v.forfeit(ShardOf(group))
+		v.hasForgottenIDs = true
 		v.endProjects(at, func(p *Project) bool { return slices.Contains(p.Shards(v.Shards), ShardOf(group)) })
 	}
 	return nil

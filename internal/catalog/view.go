@@ -63,6 +63,10 @@ type View struct {
 	// A load and a removal each rest on copies that were counted before it was proposed.
 	lastLoad, lastRemoval uint64
 
+	// See IDsSettled. hasForgottenIDs is true once a shard has been restarted without its log.
+	idsSettled      uint64
+	hasForgottenIDs bool
+
 	rotations []rotation
 	epochs    map[replica.GroupID]shipping.Epoch // of the groups that were restored
 	renewals  map[transport.NodeID][]*catalogpb.RenewCertificate
@@ -168,6 +172,8 @@ func (v *View) Apply(entry *catalogpb.Entry) (*View, error) {
 		err = next.changeViews(entry.Id, change.ChangeViews)
 	case *catalogpb.Entry_ChangeProject:
 		err = next.changeProject(entry)
+	case *catalogpb.Entry_SettleIds:
+		next.idsSettled = max(v.idsSettled, change.SettleIds.Before)
 	case *catalogpb.Entry_Restate:
 	default:
 		panic("catalog: an entry was applied without asking Release.understands")

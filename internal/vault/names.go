@@ -13,10 +13,10 @@ const answersFolder = "answers/"
 
 // copiedPrefixes returns those of the files that are alike in all three stores, but for the answers outside a span.
 func copiedPrefixes(answers span) []string {
-	return append([]string{recordsFolder, "segments/", "vocabularies/", scrubFolder, unfilledName}, answers.prefixes()...)
+	return append([]string{recordsFolder, "segments/", "ids/", "vocabularies/", scrubFolder, unfilledName}, answers.prefixes()...)
 }
 
-var copiedName = regexp.MustCompile(`^(?:(?:groups|segments|answers)/\d+/|vocabularies/[0-9a-f]+$|scrub/[a-z]+$|unfilled$)`)
+var copiedName = regexp.MustCompile(`^(?:(?:groups|segments|answers|ids)/\d+/|vocabularies/[0-9a-f]+$|scrub/[a-z]+$|unfilled$)`)
 
 // isCopied reports whether a file is alike in all three stores.
 func isCopied(name string) bool { return copiedName.MatchString(name) && !isRegister(name) }

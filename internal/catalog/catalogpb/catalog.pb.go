@@ -72,7 +72,7 @@ func (x DeleteDataset_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DeleteDataset_Step.Descriptor instead.
 func (DeleteDataset_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type ChangeProject_Step int32
@@ -130,7 +130,7 @@ func (x ChangeProject_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeProject_Step.Descriptor instead.
 func (ChangeProject_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Entry is one change to the catalog. It is stored on every node.
@@ -196,6 +196,7 @@ type Entry struct {
 	//	*Entry_ChangeViews
 	//	*Entry_ChangeProject
 	//	*Entry_Sequence
+	//	*Entry_SettleIds
 	Change        isEntry_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -661,6 +662,15 @@ func (x *Entry) GetSequence() *Sequence {
 	return nil
 }
 
+func (x *Entry) GetSettleIds() *SettleIDs {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_SettleIds); ok {
+			return x.SettleIds
+		}
+	}
+	return nil
+}
+
 type isEntry_Change interface {
 	isEntry_Change()
 }
@@ -825,6 +835,10 @@ type Entry_Sequence struct {
 	Sequence *Sequence `protobuf:"bytes,250,opt,name=sequence,proto3,oneof"`
 }
 
+type Entry_SettleIds struct {
+	SettleIds *SettleIDs `protobuf:"bytes,275,opt,name=settle_ids,json=settleIds,proto3,oneof"`
+}
+
 func (*Entry_Found) isEntry_Change() {}
 
 func (*Entry_AddUser) isEntry_Change() {}
@@ -904,6 +918,8 @@ func (*Entry_ChangeViews) isEntry_Change() {}
 func (*Entry_ChangeProject) isEntry_Change() {}
 
 func (*Entry_Sequence) isEntry_Change() {}
+
+func (*Entry_SettleIds) isEntry_Change() {}
 
 // A proposal of changes that apply at once, and only at the version that it has seen. The log has just the steps.
 type Sequence struct {
@@ -1021,6 +1037,51 @@ func (x *Restate) GetBaseVersion() uint64 {
 	return 0
 }
 
+// SettleIDs records that every shard has the ID of each job that was planned before a version.
+type SettleIDs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Before        uint64                 `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettleIDs) Reset() {
+	*x = SettleIDs{}
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettleIDs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettleIDs) ProtoMessage() {}
+
+func (x *SettleIDs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettleIDs.ProtoReflect.Descriptor instead.
+func (*SettleIDs) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SettleIDs) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
 // DeclineVault records that an operator has chosen to run without a vault.
 type DeclineVault struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1030,7 +1091,7 @@ type DeclineVault struct {
 
 func (x *DeclineVault) Reset() {
 	*x = DeclineVault{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1103,7 @@ func (x *DeclineVault) String() string {
 func (*DeclineVault) ProtoMessage() {}
 
 func (x *DeclineVault) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[3]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1116,7 @@ func (x *DeclineVault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclineVault.ProtoReflect.Descriptor instead.
 func (*DeclineVault) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{3}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 // UpdateDataset replaces a dataset's schema with one that only adds to it.
@@ -1072,7 +1133,7 @@ type UpdateDataset struct {
 
 func (x *UpdateDataset) Reset() {
 	*x = UpdateDataset{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1145,7 @@ func (x *UpdateDataset) String() string {
 func (*UpdateDataset) ProtoMessage() {}
 
 func (x *UpdateDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[4]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1158,7 @@ func (x *UpdateDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDataset.ProtoReflect.Descriptor instead.
 func (*UpdateDataset) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UpdateDataset) GetDataset() string {
@@ -1136,7 +1197,7 @@ type DeleteDataset struct {
 
 func (x *DeleteDataset) Reset() {
 	*x = DeleteDataset{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1209,7 @@ func (x *DeleteDataset) String() string {
 func (*DeleteDataset) ProtoMessage() {}
 
 func (x *DeleteDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[5]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1222,7 @@ func (x *DeleteDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDataset.ProtoReflect.Descriptor instead.
 func (*DeleteDataset) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeleteDataset) GetDataset() string {
@@ -1216,7 +1277,7 @@ type ChangeProject struct {
 
 func (x *ChangeProject) Reset() {
 	*x = ChangeProject{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1289,7 @@ func (x *ChangeProject) String() string {
 func (*ChangeProject) ProtoMessage() {}
 
 func (x *ChangeProject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[6]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1302,7 @@ func (x *ChangeProject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeProject.ProtoReflect.Descriptor instead.
 func (*ChangeProject) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeProject) GetStep() ChangeProject_Step {
@@ -1347,7 +1408,7 @@ type ChangeViews struct {
 
 func (x *ChangeViews) Reset() {
 	*x = ChangeViews{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1420,7 @@ func (x *ChangeViews) String() string {
 func (*ChangeViews) ProtoMessage() {}
 
 func (x *ChangeViews) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[7]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1433,7 @@ func (x *ChangeViews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeViews.ProtoReflect.Descriptor instead.
 func (*ChangeViews) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChangeViews) GetUser() uint32 {
@@ -1438,7 +1499,7 @@ type SaveView struct {
 
 func (x *SaveView) Reset() {
 	*x = SaveView{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1511,7 @@ func (x *SaveView) String() string {
 func (*SaveView) ProtoMessage() {}
 
 func (x *SaveView) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[8]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1524,7 @@ func (x *SaveView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveView.ProtoReflect.Descriptor instead.
 func (*SaveView) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SaveView) GetDataset() uint32 {
@@ -1512,7 +1573,7 @@ type DropViews struct {
 
 func (x *DropViews) Reset() {
 	*x = DropViews{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1585,7 @@ func (x *DropViews) String() string {
 func (*DropViews) ProtoMessage() {}
 
 func (x *DropViews) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1598,7 @@ func (x *DropViews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropViews.ProtoReflect.Descriptor instead.
 func (*DropViews) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DropViews) GetNames() []*ViewName {
@@ -1572,7 +1633,7 @@ type ViewName struct {
 
 func (x *ViewName) Reset() {
 	*x = ViewName{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1645,7 @@ func (x *ViewName) String() string {
 func (*ViewName) ProtoMessage() {}
 
 func (x *ViewName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1658,7 @@ func (x *ViewName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewName.ProtoReflect.Descriptor instead.
 func (*ViewName) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ViewName) GetDataset() string {
@@ -1631,7 +1692,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1704,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1717,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Found) GetShards() uint32 {
@@ -1716,7 +1777,7 @@ type AttachVault struct {
 
 func (x *AttachVault) Reset() {
 	*x = AttachVault{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1789,7 @@ func (x *AttachVault) String() string {
 func (*AttachVault) ProtoMessage() {}
 
 func (x *AttachVault) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[12]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1802,7 @@ func (x *AttachVault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachVault.ProtoReflect.Descriptor instead.
 func (*AttachVault) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AttachVault) GetUrl() string {
@@ -1782,7 +1843,7 @@ type SetVaultStores struct {
 
 func (x *SetVaultStores) Reset() {
 	*x = SetVaultStores{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +1855,7 @@ func (x *SetVaultStores) String() string {
 func (*SetVaultStores) ProtoMessage() {}
 
 func (x *SetVaultStores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[13]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +1868,7 @@ func (x *SetVaultStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVaultStores.ProtoReflect.Descriptor instead.
 func (*SetVaultStores) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetVaultStores) GetUrls() []string {
@@ -1828,7 +1889,7 @@ type Backfill struct {
 
 func (x *Backfill) Reset() {
 	*x = Backfill{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1901,7 @@ func (x *Backfill) String() string {
 func (*Backfill) ProtoMessage() {}
 
 func (x *Backfill) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[14]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1914,7 @@ func (x *Backfill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backfill.ProtoReflect.Descriptor instead.
 func (*Backfill) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Backfill) GetEnded() uint64 {
@@ -1874,7 +1935,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1947,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[15]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1960,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Allowance) GetLimited() bool {
@@ -1928,7 +1989,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2001,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2014,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Token) GetHash() []byte {
@@ -1989,7 +2050,7 @@ type AddUser struct {
 
 func (x *AddUser) Reset() {
 	*x = AddUser{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2062,7 @@ func (x *AddUser) String() string {
 func (*AddUser) ProtoMessage() {}
 
 func (x *AddUser) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[17]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2075,7 @@ func (x *AddUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddUser.ProtoReflect.Descriptor instead.
 func (*AddUser) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AddUser) GetName() string {
@@ -2084,7 +2145,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2157,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[18]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2170,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Identity) GetIssuer() string {
@@ -2138,7 +2199,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2211,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[19]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2224,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Membership) GetGroups() []string {
@@ -2197,7 +2258,7 @@ type SetUser struct {
 
 func (x *SetUser) Reset() {
 	*x = SetUser{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2270,7 @@ func (x *SetUser) String() string {
 func (*SetUser) ProtoMessage() {}
 
 func (x *SetUser) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[20]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2283,7 @@ func (x *SetUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUser.ProtoReflect.Descriptor instead.
 func (*SetUser) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetUser) GetUser() string {
@@ -2283,7 +2344,7 @@ type SetAccess struct {
 
 func (x *SetAccess) Reset() {
 	*x = SetAccess{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2356,7 @@ func (x *SetAccess) String() string {
 func (*SetAccess) ProtoMessage() {}
 
 func (x *SetAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[21]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2369,7 @@ func (x *SetAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccess.ProtoReflect.Descriptor instead.
 func (*SetAccess) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetAccess) GetDataset() string {
@@ -2373,7 +2434,7 @@ type SetProvider struct {
 
 func (x *SetProvider) Reset() {
 	*x = SetProvider{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2446,7 @@ func (x *SetProvider) String() string {
 func (*SetProvider) ProtoMessage() {}
 
 func (x *SetProvider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[22]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2459,7 @@ func (x *SetProvider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProvider.ProtoReflect.Descriptor instead.
 func (*SetProvider) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetProvider) GetIssuer() string {
@@ -2481,7 +2542,7 @@ type GroupRoles struct {
 
 func (x *GroupRoles) Reset() {
 	*x = GroupRoles{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2554,7 @@ func (x *GroupRoles) String() string {
 func (*GroupRoles) ProtoMessage() {}
 
 func (x *GroupRoles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[23]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2567,7 @@ func (x *GroupRoles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRoles.ProtoReflect.Descriptor instead.
 func (*GroupRoles) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{23}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GroupRoles) GetGroup() string {
@@ -2534,7 +2595,7 @@ type SetProviderKeys struct {
 
 func (x *SetProviderKeys) Reset() {
 	*x = SetProviderKeys{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2607,7 @@ func (x *SetProviderKeys) String() string {
 func (*SetProviderKeys) ProtoMessage() {}
 
 func (x *SetProviderKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[24]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2620,7 @@ func (x *SetProviderKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProviderKeys.ProtoReflect.Descriptor instead.
 func (*SetProviderKeys) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{24}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetProviderKeys) GetKeys() []byte {
@@ -2585,7 +2646,7 @@ type StopLoad struct {
 
 func (x *StopLoad) Reset() {
 	*x = StopLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2658,7 @@ func (x *StopLoad) String() string {
 func (*StopLoad) ProtoMessage() {}
 
 func (x *StopLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[25]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2671,7 @@ func (x *StopLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopLoad.ProtoReflect.Descriptor instead.
 func (*StopLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{25}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
 }
 
 // HoldLoad keeps a load for the stewards, in place of its commit. See catalog.HeldLoad.
@@ -2628,7 +2689,7 @@ type HoldLoad struct {
 
 func (x *HoldLoad) Reset() {
 	*x = HoldLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2701,7 @@ func (x *HoldLoad) String() string {
 func (*HoldLoad) ProtoMessage() {}
 
 func (x *HoldLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[26]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2714,7 @@ func (x *HoldLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldLoad.ProtoReflect.Descriptor instead.
 func (*HoldLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{26}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HoldLoad) GetLoad() *CommitLoad {
@@ -2697,7 +2758,7 @@ type DismissLoad struct {
 
 func (x *DismissLoad) Reset() {
 	*x = DismissLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2770,7 @@ func (x *DismissLoad) String() string {
 func (*DismissLoad) ProtoMessage() {}
 
 func (x *DismissLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[27]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2783,7 @@ func (x *DismissLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissLoad.ProtoReflect.Descriptor instead.
 func (*DismissLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{27}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DismissLoad) GetDataset() string {
@@ -2758,7 +2819,7 @@ type AddToken struct {
 
 func (x *AddToken) Reset() {
 	*x = AddToken{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2831,7 @@ func (x *AddToken) String() string {
 func (*AddToken) ProtoMessage() {}
 
 func (x *AddToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[28]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2844,7 @@ func (x *AddToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddToken.ProtoReflect.Descriptor instead.
 func (*AddToken) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{28}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AddToken) GetUser() string {
@@ -2818,7 +2879,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2891,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[29]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2904,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{29}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RevokeTokens) GetUser() string {
@@ -2876,7 +2937,7 @@ type CreateDataset struct {
 
 func (x *CreateDataset) Reset() {
 	*x = CreateDataset{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +2949,7 @@ func (x *CreateDataset) String() string {
 func (*CreateDataset) ProtoMessage() {}
 
 func (x *CreateDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[30]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +2962,7 @@ func (x *CreateDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateDataset.ProtoReflect.Descriptor instead.
 func (*CreateDataset) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{30}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CreateDataset) GetSchemaJson() []byte {
@@ -2957,7 +3018,7 @@ type Migrate struct {
 
 func (x *Migrate) Reset() {
 	*x = Migrate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3030,7 @@ func (x *Migrate) String() string {
 func (*Migrate) ProtoMessage() {}
 
 func (x *Migrate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[31]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3043,7 @@ func (x *Migrate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Migrate.ProtoReflect.Descriptor instead.
 func (*Migrate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{31}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Migrate) GetDataset() string {
@@ -3044,7 +3105,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3056,7 +3117,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[32]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3069,7 +3130,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{32}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Checkpoint) GetDataset() uint32 {
@@ -3155,7 +3216,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3228,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[33]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3241,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{33}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Configure) GetDataset() string {
@@ -3247,7 +3308,7 @@ type CommitLoad struct {
 
 func (x *CommitLoad) Reset() {
 	*x = CommitLoad{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3259,7 +3320,7 @@ func (x *CommitLoad) String() string {
 func (*CommitLoad) ProtoMessage() {}
 
 func (x *CommitLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[34]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3272,7 +3333,7 @@ func (x *CommitLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoad.ProtoReflect.Descriptor instead.
 func (*CommitLoad) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{34}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CommitLoad) GetDataset() string {
@@ -3435,7 +3496,7 @@ type HeldCopy struct {
 
 func (x *HeldCopy) Reset() {
 	*x = HeldCopy{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3447,7 +3508,7 @@ func (x *HeldCopy) String() string {
 func (*HeldCopy) ProtoMessage() {}
 
 func (x *HeldCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[35]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3460,7 +3521,7 @@ func (x *HeldCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldCopy.ProtoReflect.Descriptor instead.
 func (*HeldCopy) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{35}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *HeldCopy) GetOriginal() uint64 {
@@ -3507,7 +3568,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3519,7 +3580,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[36]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3532,7 +3593,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{36}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Listing) GetSparesTotals() bool {
@@ -3598,7 +3659,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3671,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[37]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3684,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{37}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Delivery) GetTable() uint32 {
@@ -3739,7 +3800,7 @@ type ExpectSources struct {
 
 func (x *ExpectSources) Reset() {
 	*x = ExpectSources{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3751,7 +3812,7 @@ func (x *ExpectSources) String() string {
 func (*ExpectSources) ProtoMessage() {}
 
 func (x *ExpectSources) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[38]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3764,7 +3825,7 @@ func (x *ExpectSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectSources.ProtoReflect.Descriptor instead.
 func (*ExpectSources) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{38}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ExpectSources) GetDataset() string {
@@ -3823,7 +3884,7 @@ type DeclareIDs struct {
 
 func (x *DeclareIDs) Reset() {
 	*x = DeclareIDs{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3835,7 +3896,7 @@ func (x *DeclareIDs) String() string {
 func (*DeclareIDs) ProtoMessage() {}
 
 func (x *DeclareIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[39]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3848,7 +3909,7 @@ func (x *DeclareIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareIDs.ProtoReflect.Descriptor instead.
 func (*DeclareIDs) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{39}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DeclareIDs) GetDataset() string {
@@ -3901,7 +3962,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3913,7 +3974,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[40]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3926,7 +3987,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{40}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Parcel) GetFirstHash() uint64 {
@@ -3989,7 +4050,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +4062,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[41]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +4075,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{41}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Tally) GetStored() int64 {
@@ -4092,7 +4153,7 @@ type UnlockEarly struct {
 
 func (x *UnlockEarly) Reset() {
 	*x = UnlockEarly{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4104,7 +4165,7 @@ func (x *UnlockEarly) String() string {
 func (*UnlockEarly) ProtoMessage() {}
 
 func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[42]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4117,7 +4178,7 @@ func (x *UnlockEarly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlockEarly.ProtoReflect.Descriptor instead.
 func (*UnlockEarly) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{42}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *UnlockEarly) GetDataset() string {
@@ -4169,7 +4230,7 @@ type Arrange struct {
 
 func (x *Arrange) Reset() {
 	*x = Arrange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4181,7 +4242,7 @@ func (x *Arrange) String() string {
 func (*Arrange) ProtoMessage() {}
 
 func (x *Arrange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[43]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4194,7 +4255,7 @@ func (x *Arrange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrange.ProtoReflect.Descriptor instead.
 func (*Arrange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{43}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Arrange) GetBaseVersion() uint64 {
@@ -4256,7 +4317,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4268,7 +4329,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[44]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4281,7 +4342,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{44}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Settle) GetBaseVersion() uint64 {
@@ -4325,7 +4386,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4337,7 +4398,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[45]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4350,7 +4411,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{45}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReportLoss) GetLoss() string {
@@ -4380,7 +4441,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4392,7 +4453,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[46]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4405,7 +4466,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{46}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Fork) GetSharedUsers() []uint32 {
@@ -4439,7 +4500,7 @@ type AcknowledgeLosses struct {
 
 func (x *AcknowledgeLosses) Reset() {
 	*x = AcknowledgeLosses{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4451,7 +4512,7 @@ func (x *AcknowledgeLosses) String() string {
 func (*AcknowledgeLosses) ProtoMessage() {}
 
 func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[47]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4464,7 +4525,7 @@ func (x *AcknowledgeLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeLosses.ProtoReflect.Descriptor instead.
 func (*AcknowledgeLosses) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{47}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AcknowledgeLosses) GetLosses() []string {
@@ -4493,7 +4554,7 @@ type RaiseRelease struct {
 
 func (x *RaiseRelease) Reset() {
 	*x = RaiseRelease{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4505,7 +4566,7 @@ func (x *RaiseRelease) String() string {
 func (*RaiseRelease) ProtoMessage() {}
 
 func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[48]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4518,7 +4579,7 @@ func (x *RaiseRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseRelease.ProtoReflect.Descriptor instead.
 func (*RaiseRelease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{48}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RaiseRelease) GetRelease() uint32 {
@@ -4551,7 +4612,7 @@ type Barrier struct {
 
 func (x *Barrier) Reset() {
 	*x = Barrier{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4563,7 +4624,7 @@ func (x *Barrier) String() string {
 func (*Barrier) ProtoMessage() {}
 
 func (x *Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[49]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4576,7 +4637,7 @@ func (x *Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
 func (*Barrier) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{49}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Barrier) GetVersion() uint64 {
@@ -4620,7 +4681,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4632,7 +4693,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[50]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4645,7 +4706,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{50}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Restore) GetGroup() uint32 {
@@ -4680,7 +4741,7 @@ type RotateKey struct {
 
 func (x *RotateKey) Reset() {
 	*x = RotateKey{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4692,7 +4753,7 @@ func (x *RotateKey) String() string {
 func (*RotateKey) ProtoMessage() {}
 
 func (x *RotateKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[51]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4705,7 +4766,7 @@ func (x *RotateKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKey.ProtoReflect.Descriptor instead.
 func (*RotateKey) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{51}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RotateKey) GetSeed() []byte {
@@ -4728,7 +4789,7 @@ type SetVaultKeys struct {
 
 func (x *SetVaultKeys) Reset() {
 	*x = SetVaultKeys{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4740,7 +4801,7 @@ func (x *SetVaultKeys) String() string {
 func (*SetVaultKeys) ProtoMessage() {}
 
 func (x *SetVaultKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[52]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4753,7 +4814,7 @@ func (x *SetVaultKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetVaultKeys.ProtoReflect.Descriptor instead.
 func (*SetVaultKeys) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{52}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SetVaultKeys) GetRing() []byte {
@@ -4783,7 +4844,7 @@ type RenewCertificate struct {
 
 func (x *RenewCertificate) Reset() {
 	*x = RenewCertificate{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4795,7 +4856,7 @@ func (x *RenewCertificate) String() string {
 func (*RenewCertificate) ProtoMessage() {}
 
 func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[53]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4808,7 +4869,7 @@ func (x *RenewCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificate.ProtoReflect.Descriptor instead.
 func (*RenewCertificate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{53}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RenewCertificate) GetNode() uint32 {
@@ -4847,7 +4908,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4859,7 +4920,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[54]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4872,7 +4933,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{54}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Node) GetId() uint32 {
@@ -4927,7 +4988,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[55]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4939,7 +5000,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[55]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4952,7 +5013,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{55}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Members) GetNodes() []uint32 {
@@ -4972,7 +5033,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[56]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4984,7 +5045,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[56]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4997,7 +5058,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{56}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Batch) GetProposals() []*Entry {
@@ -5021,7 +5082,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[57]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5033,7 +5094,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[57]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5046,7 +5107,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{57}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Outcome) GetId() []byte {
@@ -5102,7 +5163,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[58]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5114,7 +5175,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[58]
+	mi := &file_internal_catalog_catalogpb_catalog_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5127,7 +5188,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{58}
+	return file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Exchange) GetVersion() uint64 {
@@ -5190,7 +5251,7 @@ var File_internal_catalog_catalogpb_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\n" +
-	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\x90\x16\n" +
+	"(internal/catalog/catalogpb/catalog.proto\x12\x0eration.catalog\"\xcd\x16\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -5249,7 +5310,9 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\rdecline_vault\x18\xa1\x01 \x01(\v2\x1c.ration.catalog.DeclineVaultH\x00R\fdeclineVault\x12A\n" +
 	"\fchange_views\x18\xe6\x01 \x01(\v2\x1b.ration.catalog.ChangeViewsH\x00R\vchangeViews\x12G\n" +
 	"\x0echange_project\x18\xf0\x01 \x01(\v2\x1d.ration.catalog.ChangeProjectH\x00R\rchangeProject\x127\n" +
-	"\bsequence\x18\xfa\x01 \x01(\v2\x18.ration.catalog.SequenceH\x00R\bsequenceB\b\n" +
+	"\bsequence\x18\xfa\x01 \x01(\v2\x18.ration.catalog.SequenceH\x00R\bsequence\x12;\n" +
+	"\n" +
+	"settle_ids\x18\x93\x02 \x01(\v2\x19.ration.catalog.SettleIDsH\x00R\tsettleIdsB\b\n" +
 	"\x06changeB\x13\n" +
 	"\x11_actor_revoked_atB\a\n" +
 	"\x05_seen\"7\n" +
@@ -5259,7 +5322,9 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x12\x12\n" +
 	"\x04user\x18\x03 \x01(\tR\x04user\x12!\n" +
-	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\"\x0e\n" +
+	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\"#\n" +
+	"\tSettleIDs\x12\x16\n" +
+	"\x06before\x18\x01 \x01(\x04R\x06before\"\x0e\n" +
 	"\fDeclineVault\"w\n" +
 	"\rUpdateDataset\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12!\n" +
@@ -5634,148 +5699,150 @@ func file_internal_catalog_catalogpb_catalog_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_catalogpb_catalog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_internal_catalog_catalogpb_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_internal_catalog_catalogpb_catalog_proto_goTypes = []any{
 	(DeleteDataset_Step)(0),   // 0: ration.catalog.DeleteDataset.Step
 	(ChangeProject_Step)(0),   // 1: ration.catalog.ChangeProject.Step
 	(*Entry)(nil),             // 2: ration.catalog.Entry
 	(*Sequence)(nil),          // 3: ration.catalog.Sequence
 	(*Restate)(nil),           // 4: ration.catalog.Restate
-	(*DeclineVault)(nil),      // 5: ration.catalog.DeclineVault
-	(*UpdateDataset)(nil),     // 6: ration.catalog.UpdateDataset
-	(*DeleteDataset)(nil),     // 7: ration.catalog.DeleteDataset
-	(*ChangeProject)(nil),     // 8: ration.catalog.ChangeProject
-	(*ChangeViews)(nil),       // 9: ration.catalog.ChangeViews
-	(*SaveView)(nil),          // 10: ration.catalog.SaveView
-	(*DropViews)(nil),         // 11: ration.catalog.DropViews
-	(*ViewName)(nil),          // 12: ration.catalog.ViewName
-	(*Found)(nil),             // 13: ration.catalog.Found
-	(*AttachVault)(nil),       // 14: ration.catalog.AttachVault
-	(*SetVaultStores)(nil),    // 15: ration.catalog.SetVaultStores
-	(*Backfill)(nil),          // 16: ration.catalog.Backfill
-	(*Allowance)(nil),         // 17: ration.catalog.Allowance
-	(*Token)(nil),             // 18: ration.catalog.Token
-	(*AddUser)(nil),           // 19: ration.catalog.AddUser
-	(*Identity)(nil),          // 20: ration.catalog.Identity
-	(*Membership)(nil),        // 21: ration.catalog.Membership
-	(*SetUser)(nil),           // 22: ration.catalog.SetUser
-	(*SetAccess)(nil),         // 23: ration.catalog.SetAccess
-	(*SetProvider)(nil),       // 24: ration.catalog.SetProvider
-	(*GroupRoles)(nil),        // 25: ration.catalog.GroupRoles
-	(*SetProviderKeys)(nil),   // 26: ration.catalog.SetProviderKeys
-	(*StopLoad)(nil),          // 27: ration.catalog.StopLoad
-	(*HoldLoad)(nil),          // 28: ration.catalog.HoldLoad
-	(*DismissLoad)(nil),       // 29: ration.catalog.DismissLoad
-	(*AddToken)(nil),          // 30: ration.catalog.AddToken
-	(*RevokeTokens)(nil),      // 31: ration.catalog.RevokeTokens
-	(*CreateDataset)(nil),     // 32: ration.catalog.CreateDataset
-	(*Migrate)(nil),           // 33: ration.catalog.Migrate
-	(*Checkpoint)(nil),        // 34: ration.catalog.Checkpoint
-	(*Configure)(nil),         // 35: ration.catalog.Configure
-	(*CommitLoad)(nil),        // 36: ration.catalog.CommitLoad
-	(*HeldCopy)(nil),          // 37: ration.catalog.HeldCopy
-	(*Listing)(nil),           // 38: ration.catalog.Listing
-	(*Delivery)(nil),          // 39: ration.catalog.Delivery
-	(*ExpectSources)(nil),     // 40: ration.catalog.ExpectSources
-	(*DeclareIDs)(nil),        // 41: ration.catalog.DeclareIDs
-	(*Parcel)(nil),            // 42: ration.catalog.Parcel
-	(*Tally)(nil),             // 43: ration.catalog.Tally
-	(*UnlockEarly)(nil),       // 44: ration.catalog.UnlockEarly
-	(*Arrange)(nil),           // 45: ration.catalog.Arrange
-	(*Settle)(nil),            // 46: ration.catalog.Settle
-	(*ReportLoss)(nil),        // 47: ration.catalog.ReportLoss
-	(*Fork)(nil),              // 48: ration.catalog.Fork
-	(*AcknowledgeLosses)(nil), // 49: ration.catalog.AcknowledgeLosses
-	(*RaiseRelease)(nil),      // 50: ration.catalog.RaiseRelease
-	(*Barrier)(nil),           // 51: ration.catalog.Barrier
-	(*Restore)(nil),           // 52: ration.catalog.Restore
-	(*RotateKey)(nil),         // 53: ration.catalog.RotateKey
-	(*SetVaultKeys)(nil),      // 54: ration.catalog.SetVaultKeys
-	(*RenewCertificate)(nil),  // 55: ration.catalog.RenewCertificate
-	(*Node)(nil),              // 56: ration.catalog.Node
-	(*Members)(nil),           // 57: ration.catalog.Members
-	(*Batch)(nil),             // 58: ration.catalog.Batch
-	(*Outcome)(nil),           // 59: ration.catalog.Outcome
-	(*Exchange)(nil),          // 60: ration.catalog.Exchange
-	nil,                       // 61: ration.catalog.Settle.DisksEntry
+	(*SettleIDs)(nil),         // 5: ration.catalog.SettleIDs
+	(*DeclineVault)(nil),      // 6: ration.catalog.DeclineVault
+	(*UpdateDataset)(nil),     // 7: ration.catalog.UpdateDataset
+	(*DeleteDataset)(nil),     // 8: ration.catalog.DeleteDataset
+	(*ChangeProject)(nil),     // 9: ration.catalog.ChangeProject
+	(*ChangeViews)(nil),       // 10: ration.catalog.ChangeViews
+	(*SaveView)(nil),          // 11: ration.catalog.SaveView
+	(*DropViews)(nil),         // 12: ration.catalog.DropViews
+	(*ViewName)(nil),          // 13: ration.catalog.ViewName
+	(*Found)(nil),             // 14: ration.catalog.Found
+	(*AttachVault)(nil),       // 15: ration.catalog.AttachVault
+	(*SetVaultStores)(nil),    // 16: ration.catalog.SetVaultStores
+	(*Backfill)(nil),          // 17: ration.catalog.Backfill
+	(*Allowance)(nil),         // 18: ration.catalog.Allowance
+	(*Token)(nil),             // 19: ration.catalog.Token
+	(*AddUser)(nil),           // 20: ration.catalog.AddUser
+	(*Identity)(nil),          // 21: ration.catalog.Identity
+	(*Membership)(nil),        // 22: ration.catalog.Membership
+	(*SetUser)(nil),           // 23: ration.catalog.SetUser
+	(*SetAccess)(nil),         // 24: ration.catalog.SetAccess
+	(*SetProvider)(nil),       // 25: ration.catalog.SetProvider
+	(*GroupRoles)(nil),        // 26: ration.catalog.GroupRoles
+	(*SetProviderKeys)(nil),   // 27: ration.catalog.SetProviderKeys
+	(*StopLoad)(nil),          // 28: ration.catalog.StopLoad
+	(*HoldLoad)(nil),          // 29: ration.catalog.HoldLoad
+	(*DismissLoad)(nil),       // 30: ration.catalog.DismissLoad
+	(*AddToken)(nil),          // 31: ration.catalog.AddToken
+	(*RevokeTokens)(nil),      // 32: ration.catalog.RevokeTokens
+	(*CreateDataset)(nil),     // 33: ration.catalog.CreateDataset
+	(*Migrate)(nil),           // 34: ration.catalog.Migrate
+	(*Checkpoint)(nil),        // 35: ration.catalog.Checkpoint
+	(*Configure)(nil),         // 36: ration.catalog.Configure
+	(*CommitLoad)(nil),        // 37: ration.catalog.CommitLoad
+	(*HeldCopy)(nil),          // 38: ration.catalog.HeldCopy
+	(*Listing)(nil),           // 39: ration.catalog.Listing
+	(*Delivery)(nil),          // 40: ration.catalog.Delivery
+	(*ExpectSources)(nil),     // 41: ration.catalog.ExpectSources
+	(*DeclareIDs)(nil),        // 42: ration.catalog.DeclareIDs
+	(*Parcel)(nil),            // 43: ration.catalog.Parcel
+	(*Tally)(nil),             // 44: ration.catalog.Tally
+	(*UnlockEarly)(nil),       // 45: ration.catalog.UnlockEarly
+	(*Arrange)(nil),           // 46: ration.catalog.Arrange
+	(*Settle)(nil),            // 47: ration.catalog.Settle
+	(*ReportLoss)(nil),        // 48: ration.catalog.ReportLoss
+	(*Fork)(nil),              // 49: ration.catalog.Fork
+	(*AcknowledgeLosses)(nil), // 50: ration.catalog.AcknowledgeLosses
+	(*RaiseRelease)(nil),      // 51: ration.catalog.RaiseRelease
+	(*Barrier)(nil),           // 52: ration.catalog.Barrier
+	(*Restore)(nil),           // 53: ration.catalog.Restore
+	(*RotateKey)(nil),         // 54: ration.catalog.RotateKey
+	(*SetVaultKeys)(nil),      // 55: ration.catalog.SetVaultKeys
+	(*RenewCertificate)(nil),  // 56: ration.catalog.RenewCertificate
+	(*Node)(nil),              // 57: ration.catalog.Node
+	(*Members)(nil),           // 58: ration.catalog.Members
+	(*Batch)(nil),             // 59: ration.catalog.Batch
+	(*Outcome)(nil),           // 60: ration.catalog.Outcome
+	(*Exchange)(nil),          // 61: ration.catalog.Exchange
+	nil,                       // 62: ration.catalog.Settle.DisksEntry
 }
 var file_internal_catalog_catalogpb_catalog_proto_depIdxs = []int32{
-	13, // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
-	19, // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
-	30, // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
-	31, // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
-	32, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
-	35, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
-	36, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
-	44, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
-	45, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
-	50, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
-	51, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
-	53, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
-	55, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
-	46, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
-	47, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
-	49, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
-	52, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
-	23, // 17: ration.catalog.Entry.set_access:type_name -> ration.catalog.SetAccess
-	22, // 18: ration.catalog.Entry.set_user:type_name -> ration.catalog.SetUser
-	24, // 19: ration.catalog.Entry.set_provider:type_name -> ration.catalog.SetProvider
-	26, // 20: ration.catalog.Entry.set_provider_keys:type_name -> ration.catalog.SetProviderKeys
-	14, // 21: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
-	17, // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
-	16, // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
-	54, // 24: ration.catalog.Entry.set_vault_keys:type_name -> ration.catalog.SetVaultKeys
-	15, // 25: ration.catalog.Entry.set_vault_stores:type_name -> ration.catalog.SetVaultStores
-	6,  // 26: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
-	33, // 27: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
-	34, // 28: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
-	40, // 29: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
-	27, // 30: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
-	41, // 31: ration.catalog.Entry.declare_ids:type_name -> ration.catalog.DeclareIDs
-	28, // 32: ration.catalog.Entry.hold_load:type_name -> ration.catalog.HoldLoad
-	29, // 33: ration.catalog.Entry.dismiss_load:type_name -> ration.catalog.DismissLoad
-	7,  // 34: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
+	14, // 0: ration.catalog.Entry.found:type_name -> ration.catalog.Found
+	20, // 1: ration.catalog.Entry.add_user:type_name -> ration.catalog.AddUser
+	31, // 2: ration.catalog.Entry.add_token:type_name -> ration.catalog.AddToken
+	32, // 3: ration.catalog.Entry.revoke_tokens:type_name -> ration.catalog.RevokeTokens
+	33, // 4: ration.catalog.Entry.create_dataset:type_name -> ration.catalog.CreateDataset
+	36, // 5: ration.catalog.Entry.configure:type_name -> ration.catalog.Configure
+	37, // 6: ration.catalog.Entry.commit_load:type_name -> ration.catalog.CommitLoad
+	45, // 7: ration.catalog.Entry.unlock_early:type_name -> ration.catalog.UnlockEarly
+	46, // 8: ration.catalog.Entry.arrange:type_name -> ration.catalog.Arrange
+	51, // 9: ration.catalog.Entry.raise_release:type_name -> ration.catalog.RaiseRelease
+	52, // 10: ration.catalog.Entry.barrier:type_name -> ration.catalog.Barrier
+	54, // 11: ration.catalog.Entry.rotate_key:type_name -> ration.catalog.RotateKey
+	56, // 12: ration.catalog.Entry.renew_certificate:type_name -> ration.catalog.RenewCertificate
+	47, // 13: ration.catalog.Entry.settle:type_name -> ration.catalog.Settle
+	48, // 14: ration.catalog.Entry.report_loss:type_name -> ration.catalog.ReportLoss
+	50, // 15: ration.catalog.Entry.acknowledge_losses:type_name -> ration.catalog.AcknowledgeLosses
+	53, // 16: ration.catalog.Entry.restore:type_name -> ration.catalog.Restore
+	24, // 17: ration.catalog.Entry.set_access:type_name -> ration.catalog.SetAccess
+	23, // 18: ration.catalog.Entry.set_user:type_name -> ration.catalog.SetUser
+	25, // 19: ration.catalog.Entry.set_provider:type_name -> ration.catalog.SetProvider
+	27, // 20: ration.catalog.Entry.set_provider_keys:type_name -> ration.catalog.SetProviderKeys
+	15, // 21: ration.catalog.Entry.attach_vault:type_name -> ration.catalog.AttachVault
+	18, // 22: ration.catalog.Entry.set_allowance:type_name -> ration.catalog.Allowance
+	17, // 23: ration.catalog.Entry.backfill:type_name -> ration.catalog.Backfill
+	55, // 24: ration.catalog.Entry.set_vault_keys:type_name -> ration.catalog.SetVaultKeys
+	16, // 25: ration.catalog.Entry.set_vault_stores:type_name -> ration.catalog.SetVaultStores
+	7,  // 26: ration.catalog.Entry.update_dataset:type_name -> ration.catalog.UpdateDataset
+	34, // 27: ration.catalog.Entry.migrate:type_name -> ration.catalog.Migrate
+	35, // 28: ration.catalog.Entry.checkpoint:type_name -> ration.catalog.Checkpoint
+	41, // 29: ration.catalog.Entry.expect_sources:type_name -> ration.catalog.ExpectSources
+	28, // 30: ration.catalog.Entry.stop_load:type_name -> ration.catalog.StopLoad
+	42, // 31: ration.catalog.Entry.declare_ids:type_name -> ration.catalog.DeclareIDs
+	29, // 32: ration.catalog.Entry.hold_load:type_name -> ration.catalog.HoldLoad
+	30, // 33: ration.catalog.Entry.dismiss_load:type_name -> ration.catalog.DismissLoad
+	8,  // 34: ration.catalog.Entry.delete_dataset:type_name -> ration.catalog.DeleteDataset
 	4,  // 35: ration.catalog.Entry.restate:type_name -> ration.catalog.Restate
-	5,  // 36: ration.catalog.Entry.decline_vault:type_name -> ration.catalog.DeclineVault
-	9,  // 37: ration.catalog.Entry.change_views:type_name -> ration.catalog.ChangeViews
-	8,  // 38: ration.catalog.Entry.change_project:type_name -> ration.catalog.ChangeProject
+	6,  // 36: ration.catalog.Entry.decline_vault:type_name -> ration.catalog.DeclineVault
+	10, // 37: ration.catalog.Entry.change_views:type_name -> ration.catalog.ChangeViews
+	9,  // 38: ration.catalog.Entry.change_project:type_name -> ration.catalog.ChangeProject
 	3,  // 39: ration.catalog.Entry.sequence:type_name -> ration.catalog.Sequence
-	2,  // 40: ration.catalog.Sequence.steps:type_name -> ration.catalog.Entry
-	0,  // 41: ration.catalog.DeleteDataset.step:type_name -> ration.catalog.DeleteDataset.Step
-	1,  // 42: ration.catalog.ChangeProject.step:type_name -> ration.catalog.ChangeProject.Step
-	10, // 43: ration.catalog.ChangeViews.save:type_name -> ration.catalog.SaveView
-	11, // 44: ration.catalog.ChangeViews.drop:type_name -> ration.catalog.DropViews
-	9,  // 45: ration.catalog.ChangeViews.steps:type_name -> ration.catalog.ChangeViews
-	12, // 46: ration.catalog.DropViews.names:type_name -> ration.catalog.ViewName
-	45, // 47: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
-	19, // 48: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
-	14, // 49: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
-	17, // 50: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
-	18, // 51: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
-	20, // 52: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
-	21, // 53: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
-	21, // 54: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
-	25, // 55: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
-	36, // 56: ration.catalog.HoldLoad.load:type_name -> ration.catalog.CommitLoad
-	59, // 57: ration.catalog.HoldLoad.reason:type_name -> ration.catalog.Outcome
-	18, // 58: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
-	39, // 59: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
-	59, // 60: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
-	43, // 61: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
-	39, // 62: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
-	38, // 63: ration.catalog.CommitLoad.listing:type_name -> ration.catalog.Listing
-	37, // 64: ration.catalog.CommitLoad.held_copies:type_name -> ration.catalog.HeldCopy
-	42, // 65: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
-	56, // 66: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
-	57, // 67: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
-	61, // 68: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
-	48, // 69: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
-	2,  // 70: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	5,  // 40: ration.catalog.Entry.settle_ids:type_name -> ration.catalog.SettleIDs
+	2,  // 41: ration.catalog.Sequence.steps:type_name -> ration.catalog.Entry
+	0,  // 42: ration.catalog.DeleteDataset.step:type_name -> ration.catalog.DeleteDataset.Step
+	1,  // 43: ration.catalog.ChangeProject.step:type_name -> ration.catalog.ChangeProject.Step
+	11, // 44: ration.catalog.ChangeViews.save:type_name -> ration.catalog.SaveView
+	12, // 45: ration.catalog.ChangeViews.drop:type_name -> ration.catalog.DropViews
+	10, // 46: ration.catalog.ChangeViews.steps:type_name -> ration.catalog.ChangeViews
+	13, // 47: ration.catalog.DropViews.names:type_name -> ration.catalog.ViewName
+	46, // 48: ration.catalog.Found.arrange:type_name -> ration.catalog.Arrange
+	20, // 49: ration.catalog.Found.admin:type_name -> ration.catalog.AddUser
+	15, // 50: ration.catalog.Found.vault:type_name -> ration.catalog.AttachVault
+	18, // 51: ration.catalog.AttachVault.allowance:type_name -> ration.catalog.Allowance
+	19, // 52: ration.catalog.AddUser.token:type_name -> ration.catalog.Token
+	21, // 53: ration.catalog.AddUser.identity:type_name -> ration.catalog.Identity
+	22, // 54: ration.catalog.AddUser.membership:type_name -> ration.catalog.Membership
+	22, // 55: ration.catalog.SetUser.membership:type_name -> ration.catalog.Membership
+	26, // 56: ration.catalog.SetProvider.group_roles:type_name -> ration.catalog.GroupRoles
+	37, // 57: ration.catalog.HoldLoad.load:type_name -> ration.catalog.CommitLoad
+	60, // 58: ration.catalog.HoldLoad.reason:type_name -> ration.catalog.Outcome
+	19, // 59: ration.catalog.AddToken.token:type_name -> ration.catalog.Token
+	40, // 60: ration.catalog.Migrate.loads:type_name -> ration.catalog.Delivery
+	60, // 61: ration.catalog.CommitLoad.refusal:type_name -> ration.catalog.Outcome
+	44, // 62: ration.catalog.CommitLoad.tallies:type_name -> ration.catalog.Tally
+	40, // 63: ration.catalog.CommitLoad.delivery:type_name -> ration.catalog.Delivery
+	39, // 64: ration.catalog.CommitLoad.listing:type_name -> ration.catalog.Listing
+	38, // 65: ration.catalog.CommitLoad.held_copies:type_name -> ration.catalog.HeldCopy
+	43, // 66: ration.catalog.Delivery.parcels:type_name -> ration.catalog.Parcel
+	57, // 67: ration.catalog.Arrange.nodes:type_name -> ration.catalog.Node
+	58, // 68: ration.catalog.Arrange.placement:type_name -> ration.catalog.Members
+	62, // 69: ration.catalog.Settle.disks:type_name -> ration.catalog.Settle.DisksEntry
+	49, // 70: ration.catalog.ReportLoss.fork:type_name -> ration.catalog.Fork
+	2,  // 71: ration.catalog.Batch.proposals:type_name -> ration.catalog.Entry
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_catalog_proto_init() }
@@ -5824,16 +5891,17 @@ func file_internal_catalog_catalogpb_catalog_proto_init() {
 		(*Entry_ChangeViews)(nil),
 		(*Entry_ChangeProject)(nil),
 		(*Entry_Sequence)(nil),
+		(*Entry_SettleIds)(nil),
 	}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[34].OneofWrappers = []any{}
-	file_internal_catalog_catalogpb_catalog_proto_msgTypes[58].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[35].OneofWrappers = []any{}
+	file_internal_catalog_catalogpb_catalog_proto_msgTypes[59].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_catalog_proto_rawDesc), len(file_internal_catalog_catalogpb_catalog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -56,6 +56,7 @@ type Client struct {
 	MemoryBytes int64
 
 	Finisher *Finisher
+	Intents  *Intents
 
 	// behindMark, if set, reports whether the node has had a newer catalog than it has now.
 	behindMark func() bool
@@ -73,6 +74,7 @@ func New(self transport.NodeID, host Host, thresholds relay.Thresholds) *Client 
 	c := &Client{self: self, host: host}
 	c.caller = newCaller(host, c.errSilent)
 	c.Finisher = &Finisher{host: host, caller: c.caller, computations: map[nonce]*Computation{}}
+	c.Intents = &Intents{client: c}
 	c.relays = relay.NewNode(relay.Config{
 		Self: self, Shards: c.Shards(), Network: host, Clock: host, Client: receiver{c}, Thresholds: thresholds,
 	})

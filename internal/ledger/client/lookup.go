@@ -171,22 +171,27 @@ func (c *Client) List(ctx context.Context, user *catalog.User, waitingOn *day.Ra
 	if err != nil {
 		return nil, 0, err
 	}
+	jobs, err = c.lookUpEach(ctx, user, index.Listings)
+	return jobs, index.Next, err
+}
+
+func (c *Client) lookUpEach(ctx context.Context, user *catalog.User, listings []*pb.Listing) (jobs []Listed, _ error) {
 	var calls []*call
-	for _, listing := range index.Listings {
+	for _, listing := range listings {
 		calls = append(calls, c.caller.begin(int(listing.Home), required, lookupRequest(user, listing.Id, true)))
 	}
 	for i, pending := range calls {
 		reply, err := c.caller.wait(ctx, pending, 0)
 		failure, unavailable := errors.AsType[*apitypes.Error](err)
 		if err != nil && !unavailable {
-			return nil, 0, err
+			return nil, err
 		}
 		// An ID may be claimed for a job that never reached its home's log.
 		if job := jobIn(reply, nil); job != nil && !job.Unsent && !job.isAnothers(user, c.host.View()) || unavailable {
-			jobs = append(jobs, Listed{index.Listings[i].Id, job, failure, originalIn(reply, index.Listings[i].Home)})
+			jobs = append(jobs, Listed{listings[i].Id, job, failure, originalIn(reply, listings[i].Home)})
 		}
 	}
-	return jobs, index.Next, nil
+	return jobs, nil
 }
 
 func originalIn(reply *pb.Reply, home uint32) string {
@@ -197,11 +202,15 @@ func originalIn(reply *pb.Reply, home uint32) string {
 	return fmt.Sprintf("%d/%d/%s", home, original.Analyst, original.Id)
 }
 
-// ListIsWhole reports whether every shard says that it has told a user's index of all its jobs.
-func (c *Client) ListIsWhole(ctx context.Context, user *catalog.User) (bool, error) {
+// HomesUnlisted returns the shards that don't say that they have told a user's index of all their jobs. The error is that of a silent one.
+func (c *Client) HomesUnlisted(ctx context.Context, user *catalog.User) (homes []int, _ error) {
 	replies, err := c.caller.askEach(ctx, c.everyShard(), required, readRequest(&pb.Read{Freshness: pb.Freshness_FRESHNESS_CURRENT, ListLacking: true}))
-	index := uint32(ledger.IndexShard(user.ID, c.Shards()))
-	return err == nil && !slices.ContainsFunc(replies, func(reply *pb.Reply) bool { return slices.Contains(reply.Lacking, index) }), err
+	for home, reply := range replies {
+		if reply == nil || slices.Contains(reply.Lacking, uint32(ledger.IndexShard(user.ID, c.Shards()))) {
+			homes = append(homes, home)
+		}
+	}
+	return homes, err
 }
 
 // CatalogVersionOf returns how much of the catalog a shard has logged.

@@ -39,7 +39,7 @@ func (c *Client) submit(ctx context.Context, user *catalog.User, request *Reques
 	default:
 		submission.Kind = &pb.Request_Submit{Submit: pb.Encode(job)}
 	}
-	reply, err := c.caller.ask(ctx, home, required, submission)
+	reply, err := c.Intents.submit(ctx, home, job, submission)
 	switch {
 	case err != nil:
 		return nil, err

@@ -33,6 +33,11 @@ type attempt struct {
 	submitter *caller // only on arrival
 	// given is what its node says stands in the way of a charge.
 	given *pb.Obstacle
+	// intent is nil unless its node can write intents. needsIntent says that it ends by asking for one.
+	intent      *pb.Intent
+	needsIntent bool
+	// unclaimed has those of the intent's homes that have yet to answer the claim of its ID.
+	unclaimed []uint32
 	// cannotWait says that it arrived when its analyst's queue was full. A probe then comes first, and claims no ID.
 	cannotWait bool
 	// isDerived says that it comes with its answer, from shared tables or from a whole answer.
@@ -113,7 +118,7 @@ func (l *leader) start(a *attempt, job *pb.Job) {
 	if a.submitter != nil && !a.probe && a.key.Analyst != pb.Buyer { // a purchase's ID names its day, and so its home
 		l.claimID(a, job)
 	}
-	if a.isDerived = job.Derived != nil; a.isDerived {
+	if a.isDerived = job.Derived != nil; a.isDerived || a.needsIntent {
 		a.block() // it needs no budget
 		l.heard(a)
 		return
@@ -222,6 +227,15 @@ func (l *leader) conclude(a *attempt) {
 		l.yield(a)
 		return
 	}
+	if a.needsIntent || len(a.unclaimed) > 0 {
+		l.resolveAttempt(a, false)
+		status := pb.Status_STATUS_RIVAL_SILENT
+		if a.needsIntent {
+			status = pb.Status_STATUS_NEEDS_INTENT
+		}
+		l.endAttempt(a, state.Result{Status: status})
+		return
+	}
 	if original := l.newerOriginal(a); original != nil {
 		l.resolveAttempt(a, false)
 		a.awaited = 1
@@ -252,7 +266,7 @@ func (l *leader) conclude(a *attempt) {
 		}
 	}
 	if a.cannotWait && a.probe && !a.wouldWait() {
-		l.start(&attempt{encoded: a.encoded, submitter: a.submitter, given: a.given, cannotWait: true, vetted: true, after: a.after}, pb.Decode[pb.Job](a.encoded))
+		l.start(&attempt{encoded: a.encoded, submitter: a.submitter, given: a.given, intent: a.intent, cannotWait: true, vetted: true, after: a.after}, pb.Decode[pb.Job](a.encoded))
 		return
 	}
 	if a.submitter == nil && l.wouldCancelInDoubt(a.key) {
@@ -431,6 +445,8 @@ func (l *leader) endAttempt(a *attempt, r state.Result) {
 	}
 	switch {
 	case a.submitter == nil || r.Charged != nil:
+	case r.Status == pb.Status_STATUS_NEEDS_INTENT:
+		l.askForIntent(a)
 	case r.Status != pb.Status_STATUS_OK:
 		l.reply(*a.submitter, &pb.Reply{Status: r.Status})
 	default:

@@ -78,14 +78,14 @@ func (l *leader) noteOn(key pb.Key) *note {
 // submit replies with the job's first durable state, or its present one. A repeat is never logged.
 // A job that is given an obstacle is not charged now. One without data waits until this leader finds its days within reach.
 // wholes, unless it is nil, is the search for a whole answer to reply with, in place of the job's own.
-func (l *leader) submit(from caller, encoded []byte, given *pb.Obstacle, wholes *pb.Search) {
+func (l *leader) submit(from caller, encoded []byte, given *pb.Obstacle, wholes *pb.Search, intent *pb.Intent) {
 	var job pb.Job
 	pb.Must(job.UnmarshalVTUnsafe(encoded))
 	key := job.Key()
 	switch running := l.attempts[key]; {
 	case running != nil && running.submitter != nil:
 		if *running.submitter != from {
-			running.then(func() { l.submit(from, encoded, given, wholes) })
+			running.then(func() { l.submit(from, encoded, given, wholes, intent) })
 		}
 	case job.Derived != nil && l.Waiter(key) != nil && !l.IsBehind(job.Claim.Dataset, job.DataVersion) && l.MeansTheSame(&job):
 		l.deriveWaiting(from, key, encoded)
@@ -111,7 +111,7 @@ func (l *leader) submit(from caller, encoded []byte, given *pb.Obstacle, wholes 
 			return
 		}
 		full := job.Derived == nil && l.mayQueueNoMore(key.Analyst) && !l.takeSparePlace(&job)
-		l.start(&attempt{encoded: encoded, submitter: new(from), given: given, cannotWait: full, probe: full}, &job)
+		l.start(&attempt{encoded: encoded, submitter: new(from), given: given, intent: intent, cannotWait: full, probe: full}, &job)
 	}
 }
 

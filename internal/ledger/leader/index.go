@@ -15,8 +15,8 @@ import (
 const listingsPerRound = 512
 
 // claimID has a new job's ID claimed beside its holds, on each shard that may know it for another request.
-// That is its analyst's index, and the shards with jobs that the index may have missed. The index
-// goes first, so that one of two requests that race wins.
+// That is its analyst's index, the shards with jobs that the index may have missed, and the homes of the
+// ID's other intents. The index goes first, so that one of two requests that race wins.
 func (l *leader) claimID(a *attempt, job *pb.Job) {
 	if job.MovedFrom != nil {
 		l.takeOverID(a, job)
@@ -26,21 +26,34 @@ func (l *leader) claimID(a *attempt, job *pb.Job) {
 		a.rival = rivals[0]
 		return
 	}
-	index := ledger.IndexShard(a.key.Analyst, l.shards)
+	index, lacksIntent := ledger.IndexShard(a.key.Analyst, l.shards), l.intents.lacksIntent(a)
+	if a.needsIntent = lacksIntent && a.intent.IsOwnId; a.needsIntent {
+		return
+	}
+	a.unclaimed = slices.Clone(a.intent.GetHomes())
 	// They are chosen now, since one that catches the index up later may do so after this claim.
 	others := l.shardsAfter(index, func(shard int) bool {
 		link := &l.links[shard]
-		return shard != l.index && (!link.told || slices.Contains(link.lacking, uint32(index))) && l.reachable(shard)
+		mayBeUnlisted := shard != l.index && (!link.told || slices.Contains(link.lacking, uint32(index))) && l.reachable(shard)
+		return mayBeUnlisted || slices.Contains(a.unclaimed, uint32(shard))
 	})
 	if job.Indexing == pb.Indexing_INDEXING_HERE && len(others) == 0 {
 		return // its own entry claims it
 	}
 	a.awaited++
 	listing := job.Listing(l.shards)
+	if a.intent.GetTicket() != 0 && !lacksIntent && !a.intent.IsOwnId { // a bound ID has an intent only if the index has just failed it
+		l.claimEverywhere(a, listing, index)
+		return
+	}
 	l.claimOn([]int{index}, a, listing, func(heard bool) {
-		if heard {
+		switch {
+		case heard:
 			l.claimOn(others, a, listing, func(bool) { l.heard(a) })
-		} else {
+		case lacksIntent: // or its analyst's list could not find it
+			a.needsIntent = true
+			l.heard(a)
+		default:
 			l.claimEverywhere(a, listing, index)
 		}
 	})
@@ -98,6 +111,7 @@ func (l *leader) claimOn(shards []int, a *attempt, listing *pb.Listing, done fun
 	for _, shard := range shards {
 		l.askToList(shard, listing, func(rival *pb.Listing, heard bool) {
 			a.rival, heardAny = cmp.Or(a.rival, rival), heardAny || heard
+			a.unclaimed = slices.DeleteFunc(a.unclaimed, func(home uint32) bool { return heard && int(home) == shard })
 			finishOne()
 		})
 	}
@@ -109,7 +123,7 @@ func (l *leader) yield(a *attempt) {
 	l.resolveAttempt(a, false)
 	if job := pb.Decode[pb.Job](a.encoded); job.MayTakeOver(a.rival) {
 		job.MovedFrom = new(a.rival.Home)
-		l.start(&attempt{encoded: pb.Encode(job), submitter: a.submitter, given: a.given, cannotWait: a.cannotWait, after: a.after}, job)
+		l.start(&attempt{encoded: pb.Encode(job), submitter: a.submitter, given: a.given, intent: a.intent, cannotWait: a.cannotWait, after: a.after}, job)
 		return
 	}
 	rival := &pb.Listing{Analyst: a.key.Analyst, Id: a.key.ID, Digest: a.rival.Digest, Home: a.rival.Home, MovedAt: a.rival.MovedAt, MissedMillis: 1}

@@ -41,6 +41,8 @@ type leader struct {
 	weighedAt         time.Time // when logCrowding last looked
 	isLoggingCrowding bool
 
+	intents intents
+
 	heeding
 	proposals
 	mail
@@ -123,6 +125,7 @@ func (l *leader) turn(now time.Time) []byte {
 		l.askAgain()
 		l.tickLeases()
 		l.catchUpIndexes()
+		l.tickSettlements()
 		l.forwardCharges()
 		l.logCrowding()
 		l.tickPlans()
@@ -183,11 +186,11 @@ func (l *leader) handle(from caller, request *pb.Request) {
 	}
 	switch options := request; request := request.Kind.(type) {
 	case *pb.Request_Submit:
-		l.submit(from, request.Submit, given, options.Wholes)
+		l.submit(from, request.Submit, given, options.Wholes, options.Intent)
 	case *pb.Request_SubmitDataless:
-		l.submit(from, request.SubmitDataless, &pb.Obstacle{NoData: true, Unchecked: given != nil}, options.Wholes)
+		l.submit(from, request.SubmitDataless, &pb.Obstacle{NoData: true, Unchecked: given != nil}, options.Wholes, options.Intent)
 	case *pb.Request_SubmitReuseOnly:
-		l.submit(from, request.SubmitReuseOnly, &pb.Obstacle{Verdict: budget.NotFree()}, options.Wholes)
+		l.submit(from, request.SubmitReuseOnly, &pb.Obstacle{Verdict: budget.NotFree()}, options.Wholes, options.Intent)
 	case *pb.Request_Lookup:
 		l.lookup(from, pb.Key{Analyst: request.Lookup.Analyst, ID: request.Lookup.Id}, request.Lookup.Brief)
 	case *pb.Request_Watch:
@@ -218,6 +221,8 @@ func (l *leader) handle(from caller, request *pb.Request) {
 		})
 	case *pb.Request_Learn:
 		l.learnFrom(from, request.Learn)
+	case *pb.Request_SettleIds:
+		l.settleIDs(from, request.SettleIds)
 	case *pb.Request_Round:
 		l.vote(from, request.Round)
 	case *pb.Request_Inquire:

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"ration/internal/budget"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
 )
@@ -22,11 +23,16 @@ const unloggedBytes = 1 << 10
 // mostRidingBytes keeps a home that has many pages to tell from waiting for a ride with each.
 const mostRidingBytes = 16 << 10
 
+// repeatPause spaces the tries to tell a shard again what it has acknowledged in an outage of the vault.
+const repeatPause = 2 * time.Second
+
 // spreading is how far a leader has got with one shard.
 type spreading struct {
-	next    state.Position
-	calling bool
-	dueAt   time.Time
+	// The shard has logged the arrivals before next, and no restore can take those before kept from it.
+	next, kept state.Position
+	repeatedAt time.Time
+	calling    bool
+	dueAt      time.Time
 	// readySince is when the next call began to wait for a ride, or zero.
 	readySince time.Time
 	// learning says that a message from that shard is on its way into this one's log.
@@ -50,7 +56,7 @@ type indexer struct {
 func newSpreading(s *state.Shard) []spreading {
 	all := make([]spreading, s.Shards())
 	for shard := range all {
-		all[shard].next = s.FirstUntold(shard)
+		all[shard].next, all[shard].kept = s.FirstUntold(shard), s.FirstUntold(shard)
 	}
 	return all
 }
@@ -62,12 +68,16 @@ func (x *indexer) spreadIDs() {
 		if shard == x.index || to.calling || x.pending(to.dueAt, gap) || !x.mail.links[shard].downSince.IsZero() {
 			continue
 		}
-		listings, next := x.ArrivalsFrom(to.next)
-		if next == to.next {
+		from := to.next
+		if x.gate.reach == budget.InReach && !x.recently(to.repeatedAt, repeatPause) {
+			from = to.kept
+		}
+		listings, next := x.ArrivalsFrom(from)
+		if next == from {
 			x.spreadOldIDs(shard, gap)
 			continue
 		}
-		endsPage := next.Page > to.next.Page
+		endsPage := next.Page > from.Page
 		if to.readySince.IsZero() {
 			to.readySince = x.now
 		}
@@ -81,12 +91,32 @@ func (x *indexer) spreadIDs() {
 			if to.calling = false; reply == nil {
 				return
 			}
-			if to.next = next; endsPage || next.Bytes-x.FirstUntold(shard).Bytes >= unloggedBytes {
+			if to.next.IsBefore(next) {
+				to.next = next
+			}
+			if from != to.kept {
+				return
+			}
+			if reply.Unshipped {
+				to.repeatedAt = x.now
+				return
+			}
+			if to.kept = next; endsPage || next.Bytes-x.FirstUntold(shard).Bytes >= unloggedBytes {
 				told := &pb.Told{Shard: uint32(shard), Pages: next.Page, Bytes: uint32(next.Bytes)}
 				x.proposals.proposeLazily(&pb.Command{Kind: &pb.Command_Told{Told: told}}, nil)
 			}
 		})
 	}
+}
+
+// isKeptEverywhere reports whether every other shard has, for good, the IDs of all jobs that were logged here before a position.
+func (x *indexer) isKeptEverywhere(end state.Position) bool {
+	for shard, to := range x.spreading {
+		if shard != x.index && (to.kept.IsBefore(end) || x.HasOldIDs(shard) || x.HasUnlisted(shard) || x.MayHaveForgotten(shard)) {
+			return false
+		}
+	}
+	return true
 }
 
 // ridingTimeOfIDs is zero if a job may be waiting for the days that its arrival unlocks.
@@ -133,6 +163,6 @@ func (x *indexer) learnFrom(from caller, listings []byte) {
 	}
 	x.proposals.openEntry(delay).add(pb.Encode(&pb.Command{Kind: &pb.Command_Learn{Learn: listings}}), func(r state.Result) {
 		home.learning = false
-		x.gate.reply(from, &pb.Reply{Status: r.Status})
+		x.gate.atGate(func(shipped bool) { x.mail.post(from, &pb.Reply{Status: r.Status, Unshipped: !shipped}) })
 	})
 }

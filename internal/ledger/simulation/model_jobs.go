@@ -108,7 +108,7 @@ func (m *model) noteAbandoned(j *job, record *pb.Record) {
 	m.count("job: " + record.State.String())
 }
 
-// checkID lets two requests share an ID only if they have different homes, and one of
+// checkID lets two requests share an ID only if they have different homes, one lacked an intent, and one of
 // them went ahead when its home could reach neither the index nor the other.
 func (m *model) checkID(j *job, logged *pb.Job) {
 	for _, other := range j.id.jobs {
@@ -119,7 +119,7 @@ func (m *model) checkID(j *job, logged *pb.Job) {
 		if logged.Indexing == pb.Indexing_INDEXING_LATER {
 			excused = !j.reachesFirst
 		}
-		if other.home == j.home || !excused {
+		if other.home == j.home || !excused || !j.id.lacksIntent {
 			failf("one ID names both %v and %v", other, j)
 		}
 		m.count("job: ID shared while its index was away")

@@ -92,6 +92,7 @@ func (n *node) start() {
 	n.logf("node %d starts", n.id)
 	p.client = client.New(n.id, host{p}, n.relays)
 	p.client.Finisher.Serve(worker{p})
+	p.useIntents()
 	p.client.ArrangeRelays(n.view, n.view.Placement)
 	p.router = core.NewRouter(n.id, p, n.presentPlacement(), n.nodeIDs, func(group core.GroupID) { p.client.LeaderChanged(shardOf(group)) })
 	p.step(func() {

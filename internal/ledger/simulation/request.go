@@ -75,6 +75,7 @@ func (r *request) submit(j *job) (*client.Job, error) {
 	if r.sharing != nil && j.reuse && r.chance(0.5) {
 		planned.Derived = derive(planned, dataset)
 	}
+	j.id.lacksIntent = j.id.lacksIntent || r.client.Intents.Vault == nil || r.view.Vault == nil || !r.view.Allows(catalog.Release070)
 	stored, err := r.checked(func(ctx context.Context) (*client.Job, error) { return r.submitWithHazards(ctx, j, planned) })
 	j.conflicted = j.conflicted || errors.Is(err, client.ErrConflict)
 	return stored, err

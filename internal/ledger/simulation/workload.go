@@ -42,6 +42,8 @@ type jobID struct {
 	cancelled bool // somebody has asked for that
 	ended     bool // a reply has called it cancelled with no job, so it is never unknown again
 	void      bool // they were told that no job has the ID, or ever will
+	// lacksIntent says that some try went without the vault's word, before the vault or the upgrade, or under an allowance.
+	lacksIntent bool
 }
 
 // A job is one request. Its text is its index in workload.jobs.

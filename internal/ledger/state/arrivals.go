@@ -33,6 +33,11 @@ type Position struct {
 	Bytes int
 }
 
+// IsBefore orders positions.
+func (p Position) IsBefore(other Position) bool {
+	return cmp.Or(cmp.Compare(p.Page, other.Page), cmp.Compare(p.Bytes, other.Bytes)) < 0
+}
+
 func openArrivals(store kv.Store, home, shards int, header *pb.Header) arrivals {
 	a := arrivals{store: store, untold: make([]uint64, shards), toldBytes: make([]uint32, shards), home: home, unlocked: make([]uint64, shards)}
 	copy(a.untold, header.GetUntold())
@@ -76,6 +81,11 @@ func (x *idIndex) FirstUntold(shard int) Position {
 	return Position{x.arrivals.untold[shard], int(x.arrivals.toldBytes[shard])}
 }
 
+// ArrivalsEnd returns the position after the last arrival.
+func (x *idIndex) ArrivalsEnd() Position {
+	return Position{x.arrivals.untold[x.arrivals.home], len(x.arrivals.tail)}
+}
+
 // ArrivalsFrom returns the rest of a page as an encoded Listings, and the position after it.
 func (x *idIndex) ArrivalsFrom(from Position) (listings []byte, next Position) {
 	if a := &x.arrivals; from.Page == a.untold[a.home] {
@@ -101,11 +111,16 @@ func (x *idIndex) noteArrival(claim *pb.Claim) {
 	}
 }
 
-// learn takes some of another home's arrivals, and may be given them again. It claims
-// their IDs, but for those whose index this is, which hears of them by itself.
+// learn takes some of another home's arrivals, and may be given them again. It claims their IDs.
+// An index has usually heard of its own, but may have been rolled back since. Release 0.6.0 passes over those.
 func (x *idIndex) learn(arrived *pb.Listings) pb.Status {
 	for _, listing := range arrived.GetListings() {
-		if !x.isIndexOf(listing.Key()) && !slices.ContainsFunc(x.claimsOf(listing.Key()), listing.SameRequest) {
+		key := listing.Key()
+		if x.isIndexOf(key) && (!x.catalogCopy.isPast060() || key.Analyst == pb.Buyer) {
+			continue
+		}
+		if claims := x.claimsOf(key); !slices.ContainsFunc(claims, listing.SameRequest) {
+			x.listOnce(key, listing.Home, claims)
 			x.addClaim(listing)
 		}
 	}

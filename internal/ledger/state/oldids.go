@@ -45,10 +45,15 @@ func (t *jobTable) openJobs() []pb.Key {
 	return keys
 }
 
+// HasOldIDs reports whether a shard may lack some of the IDs from before format 3.
+func (x *idIndex) HasOldIDs(shard int) bool {
+	return len(x.oldUntold) > 0 && !bytes.Equal(x.oldUntold[shard], pastRecordKeys)
+}
+
 // OldIDs returns the next of them that a shard may lack, as an encoded Listings, and what to log once it has
 // those. That is nil if it has them all.
 func (x *idIndex) OldIDs(shard int) (listings []byte, told *pb.Told) {
-	if len(x.oldUntold) == 0 || bytes.Equal(x.oldUntold[shard], pastRecordKeys) {
+	if !x.HasOldIDs(shard) {
 		return nil, nil
 	}
 	page, told := new(pb.Listings), &pb.Told{Shard: uint32(shard), OldKey: pastRecordKeys}

@@ -234,7 +234,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.ledger, stopCalls = client.Connect(n.transport, n.catalog, n.host, n.leaders.Placement)
 	defer stopCalls()
 	n.ledger.Frozen, n.ledger.Fenced, n.ledger.MemoryBytes = n.survey.FrozenShards, n.shardIsFenced, size.MemoryBytes
-	n.ledger.IsLed = n.survey.HearsLeaderOf
+	n.ledger.IsLed, n.ledger.Intents.Vault = n.survey.HearsLeaderOf, n.vault.filesInReach
 	n.accounts, n.closings = account.New(n.catalog, n.ledger), &catalog.Closings{Catalog: n.catalog}
 	memory := scanning.NewMemory(blockMemory(n.config, size))
 	n.blocks = blockstore.New(blocksFolder, n.transport, n.catalog.View, n.logger)
@@ -298,6 +298,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	loops.Go(func() { n.jobs.ChooseSharedTables(ctx, n.survey.LeadsCatalog) })
 	loops.Go(func() { n.jobs.BuySharedTables(ctx, n.survey.LeadsCatalog) })
 	loops.Go(func() { n.accounts.Projects().Tend(ctx, n.survey, n.logger) })
+	loops.Go(func() { n.accounts.SettleUpdates(ctx, n.survey.LeadsCatalog) })
 	loops.Go(func() { n.signOn.FollowKeys(ctx) })
 	loops.Go(func() { n.followRestores(ctx, stop) })
 	loops.Go(func() { n.followRecoveryFile(ctx, dir) })

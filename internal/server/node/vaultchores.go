@@ -36,6 +36,7 @@ func (n *node) tendVault(ctx context.Context) {
 		"fetch answers from the vault":             n.refiller(ctx),
 		"tidy the vault's segments":                n.ifCatalogLeader(inTurn(ctx, n.rowLister(), n.segmentTidier())),
 		"tidy the vault's vocabularies":            n.ifCatalogLeader(n.vocabularyTidier(ctx)),
+		"tidy the vault's job IDs":                 n.ifCatalogLeader(n.intentSweeper(ctx)),
 		"store the vault's keys":                   n.keySyncer(ctx),
 		"finish the vault's rebuild":               n.rebuildFinisher(ctx),
 		"read the vault's segments":                n.scrubber(ctx, &vault.Scrub{Name: "rows", Read: n.scrubRows}),

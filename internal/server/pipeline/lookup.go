@@ -126,16 +126,16 @@ const (
 	rollCall, rollCallPause = time.Second, 100 * time.Millisecond
 )
 
-// listIsWhole reports whether the user's index is sure to have all of their jobs.
-func (s *Service) listIsWhole(ctx context.Context, user *catalog.User) bool {
+// homesUnlisted returns the shards of whose jobs the user's index may lack some.
+func (s *Service) homesUnlisted(ctx context.Context, user *catalog.User) []int {
 	if s.Ledger.Shards() == 1 {
-		return true // or the list fails
+		return nil // or the list fails
 	}
 	ctx, cancel := context.WithTimeout(ctx, rollCall)
 	defer cancel()
 	for {
-		if isWhole, err := s.Ledger.ListIsWhole(ctx, user); isWhole || err != nil || admission.Sleep(ctx, rollCallPause) != nil {
-			return isWhole
+		if homes, err := s.Ledger.HomesUnlisted(ctx, user); homes == nil || err != nil || admission.Sleep(ctx, rollCallPause) != nil {
+			return homes
 		}
 	}
 }
@@ -147,27 +147,39 @@ func (s *Service) List(ctx context.Context, user *catalog.User, waitingOn *day.R
 	if err != nil {
 		return list, apitypes.Errorf(http.StatusBadRequest, "bad_cursor", "before must be the next of an earlier page")
 	}
-	// A job that went ahead without its index reaches it only from its home.
-	if waitingOn == nil && next == 0 && !s.listIsWhole(ctx, user) {
-		list.Incomplete = "Part of the ledger does not answer or is catching up, so this list may lack jobs, paid ones too. Fetch a job by its ID before you ask under a new one."
-	}
-	for bytes := 0; limit > 0 && bytes < pageBytes; limit -= jobsPerStep {
-		var step []client.Listed
-		step, next, err = s.Ledger.List(ctx, user, waitingOn, next, min(limit, jobsPerStep))
-		if err != nil {
-			return apitypes.JobList{}, known(err)
-		}
-		for _, listed := range step {
+	var bytes, unlisted int
+	add := func(jobs []client.Listed) error {
+		for _, listed := range jobs {
 			switch {
 			case listed.Job == nil && waitingOn != nil:
-				return apitypes.JobList{}, listed.Err
+				return listed.Err
+			case slices.ContainsFunc(list.Jobs[:unlisted], func(job apitypes.JobSummary) bool { return job.ID == listed.ID }): // its index has just heard of it
 			case listed.Job == nil:
 				list.Jobs = append(list.Jobs, apitypes.JobSummary{ID: listed.ID, State: apitypes.Unavailable, Reason: new(listed.Err.Failure().Reason)})
 			case waitingOn == nil || listed.Job.State == client.Waiting:
 				list.Jobs, bytes = append(list.Jobs, s.summary(listed.Job)), bytes+len(listed.Job.Text)
 			}
 		}
-		if next == 0 {
+		return nil
+	}
+	// A job that went ahead without its index reaches it only from its home.
+	if waitingOn == nil && next == 0 {
+		if homes := s.homesUnlisted(ctx, user); homes != nil {
+			list.Incomplete = "Part of the ledger does not answer or is catching up, so this list may lack jobs, paid ones too. Fetch a job by its ID before you ask under a new one."
+			missed, _ := s.Ledger.Intents.Unlisted(ctx, user, homes, limit-1) // that warning covers a silent vault
+			_ = add(missed)                                                   // it fails only with waitingOn
+			unlisted = len(list.Jobs)
+		}
+	}
+	for limit -= unlisted; limit > 0; limit -= jobsPerStep {
+		var step []client.Listed
+		if step, next, err = s.Ledger.List(ctx, user, waitingOn, next, min(limit, jobsPerStep)); err != nil {
+			return apitypes.JobList{}, known(err)
+		}
+		if err := add(step); err != nil {
+			return apitypes.JobList{}, err
+		}
+		if next == 0 || bytes >= pageBytes {
 			break
 		}
 	}

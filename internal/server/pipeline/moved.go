@@ -17,20 +17,20 @@ import (
 
 // A request's days can follow from a lookup, so an update can give it another home. Its ID's claims show that
 // only while the two homes or the index are in touch. So a job first hears from each home that the
-// same request had before. See journal/one-meaning.md.
+// same request had before, until the update is settled. See journal/one-meaning.md and journal/intents.md.
 
 // mostEarlierPlans bounds the work of finding those homes. Beyond it, every shard of the request's range counts as one.
 const mostEarlierPlans = 64
 
-// mayHaveMoved reports whether an update, a change of a view, a load or a new day may have given a request another home.
-func (s *Service) mayHaveMoved(user *catalog.User, r resolved) bool {
+// mayHaveMoved reports whether an update after a version, a change of a view, a load or a new day may have given a request another home.
+func (s *Service) mayHaveMoved(user *catalog.User, r resolved, after uint64) bool {
 	return s.Ledger.Shards() > 1 &&
-		(r.followsTime() || r.dataset.Revision != 0 && len(lookupsNamedIn(r.asked, r.dataset.Schema)) > 0 || viewsMayHaveChanged(s.Catalog.View(), user, r.asked))
+		(r.followsTime() || r.dataset.Revision > after && len(lookupsNamedIn(r.asked, r.dataset.Schema)) > 0 || viewsMayHaveChanged(s.Catalog.View(), user, r.asked))
 }
 
 // ruleOutEarlierHomes returns nil only if no other shard has the job, or can still take it, under an earlier meaning.
 func (s *Service) ruleOutEarlierHomes(ctx context.Context, user *catalog.User, sent apitypes.JobRequest, p prepared, job *client.Request) error {
-	if !s.mayHaveMoved(user, p.resolved) {
+	if !s.mayHaveMoved(user, p.resolved, s.Catalog.View().IDsSettled()) {
 		return nil
 	}
 	sent.Views = p.asked.Views
@@ -53,10 +53,10 @@ func (s *Service) ruleOutEarlierHomes(ctx context.Context, user *catalog.User, s
 	return s.Ledger.MustRuleOut(ctx, user, job, homes)
 }
 
-// earlierHomes returns those of some shards that a request had as its home under an earlier revision.
+// earlierHomes returns those of some shards that a request had as its home under an earlier revision whose update is not settled.
 func (s *Service) earlierHomes(ctx context.Context, sent apitypes.JobRequest, dataset *catalog.Dataset, among []int) (homes []int, err error) {
 	view := s.Catalog.View()
-	for revision, plans := dataset.Revision, 0; revision != 0 && len(homes) < len(among); {
+	for revision, plans := dataset.Revision, 0; revision > view.IDsSettled() && len(homes) < len(among); {
 		later := lookupsNamedIn(sent, dataset.SchemaAt(revision))
 		revision = dataset.RevisionAsOf(revision - 1)
 		if slices.Equal(later, lookupsNamedIn(sent, dataset.SchemaAt(revision))) {

@@ -111,7 +111,7 @@ func (s *Service) findInSeries(ctx context.Context, user *catalog.User, asked ap
 			return s.Ledger.Find(ctx, user, id)
 		}
 		atHome, err := s.Ledger.FindAtHome(ctx, user, id, now.Days)
-		if errors.Is(err, client.ErrUnknownJob) && s.mayHaveMoved(user, now) {
+		if errors.Is(err, client.ErrUnknownJob) && s.mayHaveMoved(user, now, 0) {
 			if elsewhere, err := s.Ledger.Find(ctx, user, id); err == nil {
 				return elsewhere, nil
 			}

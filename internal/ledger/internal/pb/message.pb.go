@@ -100,21 +100,27 @@ const (
 	Status_STATUS_STALE Status = 46
 	// Nothing was logged, since the job can be an excerpt of Reply.original.
 	Status_STATUS_HAS_WHOLE Status = 47
+	// The job was not logged. Its node must write an intent, and send it again with Reply.ticket.
+	Status_STATUS_NEEDS_INTENT Status = 175
+	// The job was not logged, since one of Intent.homes did not answer.
+	Status_STATUS_RIVAL_SILENT Status = 176
 )
 
 // Enum value maps for Status.
 var (
 	Status_name = map[int32]string{
-		0:  "STATUS_OK",
-		1:  "STATUS_BEHIND",
-		2:  "STATUS_REVOKED",
-		90: "STATUS_ACCESS_CHANGED",
-		3:  "STATUS_CONFLICT",
-		4:  "STATUS_QUEUE_FULL",
-		5:  "STATUS_UNREADABLE",
-		45: "STATUS_NO_ROOM",
-		46: "STATUS_STALE",
-		47: "STATUS_HAS_WHOLE",
+		0:   "STATUS_OK",
+		1:   "STATUS_BEHIND",
+		2:   "STATUS_REVOKED",
+		90:  "STATUS_ACCESS_CHANGED",
+		3:   "STATUS_CONFLICT",
+		4:   "STATUS_QUEUE_FULL",
+		5:   "STATUS_UNREADABLE",
+		45:  "STATUS_NO_ROOM",
+		46:  "STATUS_STALE",
+		47:  "STATUS_HAS_WHOLE",
+		175: "STATUS_NEEDS_INTENT",
+		176: "STATUS_RIVAL_SILENT",
 	}
 	Status_value = map[string]int32{
 		"STATUS_OK":             0,
@@ -127,6 +133,8 @@ var (
 		"STATUS_NO_ROOM":        45,
 		"STATUS_STALE":          46,
 		"STATUS_HAS_WHOLE":      47,
+		"STATUS_NEEDS_INTENT":   175,
+		"STATUS_RIVAL_SILENT":   176,
 	}
 )
 
@@ -363,6 +371,8 @@ type Request struct {
 	Deserted bool `protobuf:"varint,162,opt,name=deserted,proto3" json:"deserted,omitempty"`
 	// Of a check: the draw's dataset. A leader of release 0.5.0 names none.
 	Dataset uint32 `protobuf:"varint,163,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	// Of a submission, if its node can write intents.
+	Intent *Intent `protobuf:"bytes,175,opt,name=intent,proto3" json:"intent,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Request_Submit
@@ -382,6 +392,7 @@ type Request struct {
 	//	*Request_Find
 	//	*Request_Page
 	//	*Request_Learn
+	//	*Request_SettleIds
 	//	*Request_Round
 	//	*Request_Inquire
 	//	*Request_Fence
@@ -485,6 +496,13 @@ func (x *Request) GetDataset() uint32 {
 		return x.Dataset
 	}
 	return 0
+}
+
+func (x *Request) GetIntent() *Intent {
+	if x != nil {
+		return x.Intent
+	}
+	return nil
 }
 
 func (x *Request) GetKind() isRequest_Kind {
@@ -645,6 +663,15 @@ func (x *Request) GetLearn() []byte {
 		}
 	}
 	return nil
+}
+
+func (x *Request) GetSettleIds() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_SettleIds); ok {
+			return x.SettleIds
+		}
+	}
+	return 0
 }
 
 func (x *Request) GetRound() *Round {
@@ -857,6 +884,11 @@ type Request_Learn struct {
 	Learn []byte `protobuf:"bytes,29,opt,name=learn,proto3,oneof"`
 }
 
+type Request_SettleIds struct {
+	// To a home, with the least catalog version that it must have. See journal/intents.md.
+	SettleIds uint64 `protobuf:"varint,176,opt,name=settle_ids,json=settleIds,proto3,oneof"`
+}
+
 type Request_Round struct {
 	// The commit protocol.
 	Round *Round `protobuf:"bytes,26,opt,name=round,proto3,oneof"`
@@ -952,6 +984,8 @@ func (*Request_Page) isRequest_Kind() {}
 
 func (*Request_Learn) isRequest_Kind() {}
 
+func (*Request_SettleIds) isRequest_Kind() {}
+
 func (*Request_Round) isRequest_Kind() {}
 
 func (*Request_Inquire) isRequest_Kind() {}
@@ -980,6 +1014,70 @@ func (*Request_Grant) isRequest_Kind() {}
 
 func (*Request_Recover) isRequest_Kind() {}
 
+// Intent says what a submission's node has written to the vault, and found there. See journal/intents.md.
+type Intent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID is not bound to its request.
+	IsOwnId bool `protobuf:"varint,1,opt,name=is_own_id,json=isOwnId,proto3" json:"is_own_id,omitempty"`
+	// From the home's Reply. It is 0 if no intent has been asked for.
+	Ticket uint64 `protobuf:"fixed64,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The other shards that must log the ID's claim.
+	Homes         []uint32 `protobuf:"varint,3,rep,packed,name=homes,proto3" json:"homes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Intent) Reset() {
+	*x = Intent{}
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Intent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Intent) ProtoMessage() {}
+
+func (x *Intent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Intent.ProtoReflect.Descriptor instead.
+func (*Intent) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Intent) GetIsOwnId() bool {
+	if x != nil {
+		return x.IsOwnId
+	}
+	return false
+}
+
+func (x *Intent) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *Intent) GetHomes() []uint32 {
+	if x != nil {
+		return x.Homes
+	}
+	return nil
+}
+
 // Bearer is the user for whom a node asks.
 type Bearer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -993,7 +1091,7 @@ type Bearer struct {
 
 func (x *Bearer) Reset() {
 	*x = Bearer{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[3]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1103,7 @@ func (x *Bearer) String() string {
 func (*Bearer) ProtoMessage() {}
 
 func (x *Bearer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[3]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1116,7 @@ func (x *Bearer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bearer.ProtoReflect.Descriptor instead.
 func (*Bearer) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{3}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Bearer) GetUser() uint32 {
@@ -1047,7 +1145,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[4]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1157,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[4]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1170,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{4}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lookup) GetAnalyst() uint32 {
@@ -1110,7 +1208,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[5]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1220,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[5]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1233,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{5}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Page) GetAnalyst() uint32 {
@@ -1180,7 +1278,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[6]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1290,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[6]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1303,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{6}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Round) GetReserves() []*Reserve {
@@ -1242,7 +1340,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[7]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1352,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[7]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1365,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{7}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Refusal) GetReserve() uint32 {
@@ -1304,7 +1402,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[8]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1414,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[8]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1427,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{8}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reserve) GetAttempt() *Attempt {
@@ -1394,7 +1492,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[9]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1504,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[9]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1517,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{9}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Read) GetDataset() uint32 {
@@ -1570,7 +1668,7 @@ type ReadAnswers struct {
 
 func (x *ReadAnswers) Reset() {
 	*x = ReadAnswers{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[10]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1680,7 @@ func (x *ReadAnswers) String() string {
 func (*ReadAnswers) ProtoMessage() {}
 
 func (x *ReadAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[10]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1693,7 @@ func (x *ReadAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAnswers.ProtoReflect.Descriptor instead.
 func (*ReadAnswers) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{10}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadAnswers) GetLevel() uint32 {
@@ -1640,7 +1738,7 @@ type ListedAnswers struct {
 
 func (x *ListedAnswers) Reset() {
 	*x = ListedAnswers{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[11]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1750,7 @@ func (x *ListedAnswers) String() string {
 func (*ListedAnswers) ProtoMessage() {}
 
 func (x *ListedAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[11]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1763,7 @@ func (x *ListedAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedAnswers.ProtoReflect.Descriptor instead.
 func (*ListedAnswers) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{11}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListedAnswers) GetTallies() []*ListedAnswers_Tally {
@@ -1709,7 +1807,7 @@ type ReadUsage struct {
 
 func (x *ReadUsage) Reset() {
 	*x = ReadUsage{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[12]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1819,7 @@ func (x *ReadUsage) String() string {
 func (*ReadUsage) ProtoMessage() {}
 
 func (x *ReadUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[12]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1832,7 @@ func (x *ReadUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadUsage.ProtoReflect.Descriptor instead.
 func (*ReadUsage) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{12}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadUsage) GetDataset() uint32 {
@@ -1778,7 +1876,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[13]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1888,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[13]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1901,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{13}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Usage) GetAnalyst() uint32 {
@@ -1851,7 +1949,7 @@ type ReadMakeup struct {
 
 func (x *ReadMakeup) Reset() {
 	*x = ReadMakeup{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[14]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1961,7 @@ func (x *ReadMakeup) String() string {
 func (*ReadMakeup) ProtoMessage() {}
 
 func (x *ReadMakeup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[14]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1974,7 @@ func (x *ReadMakeup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMakeup.ProtoReflect.Descriptor instead.
 func (*ReadMakeup) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{14}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadMakeup) GetDataset() uint32 {
@@ -1933,7 +2031,7 @@ type Makeup struct {
 
 func (x *Makeup) Reset() {
 	*x = Makeup{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[15]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2043,7 @@ func (x *Makeup) String() string {
 func (*Makeup) ProtoMessage() {}
 
 func (x *Makeup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[15]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2056,7 @@ func (x *Makeup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Makeup.ProtoReflect.Descriptor instead.
 func (*Makeup) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{15}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Makeup) GetFullestDay() int32 {
@@ -1992,7 +2090,7 @@ type ReadCharges struct {
 
 func (x *ReadCharges) Reset() {
 	*x = ReadCharges{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[16]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2102,7 @@ func (x *ReadCharges) String() string {
 func (*ReadCharges) ProtoMessage() {}
 
 func (x *ReadCharges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[16]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2115,7 @@ func (x *ReadCharges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCharges.ProtoReflect.Descriptor instead.
 func (*ReadCharges) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{16}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadCharges) GetDataset() uint32 {
@@ -2047,7 +2145,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[17]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2157,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[17]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2170,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{17}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Survey) GetDataset() uint32 {
@@ -2126,7 +2224,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[18]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2236,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[18]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2249,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{18}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Grant) GetDataset() uint32 {
@@ -2200,7 +2298,7 @@ type ReadShared struct {
 
 func (x *ReadShared) Reset() {
 	*x = ReadShared{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[19]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2310,7 @@ func (x *ReadShared) String() string {
 func (*ReadShared) ProtoMessage() {}
 
 func (x *ReadShared) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[19]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2323,7 @@ func (x *ReadShared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShared.ProtoReflect.Descriptor instead.
 func (*ReadShared) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{19}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadShared) GetDataset() uint32 {
@@ -2311,6 +2409,9 @@ type Reply struct {
 	Created bool `protobuf:"varint,23,opt,name=created,proto3" json:"created,omitempty"`
 	// To a round with listings: the indexes that may lack some of this shard's jobs.
 	Lacking []uint32 `protobuf:"varint,24,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
+	Ticket  uint64   `protobuf:"fixed64,175,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// To a learn: the vault lacks the entry, so a restore could forget those IDs.
+	Unshipped bool `protobuf:"varint,176,opt,name=unshipped,proto3" json:"unshipped,omitempty"`
 	// See Read.reuse. It has only the stored answer's key, if there is one.
 	Reusable *Draw `protobuf:"bytes,30,opt,name=reusable,proto3" json:"reusable,omitempty"`
 	// If there is none: the scales of the answers that the job could reuse if it asked for less, and of the whole answers that hold it.
@@ -2334,7 +2435,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[20]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2447,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[20]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2460,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{20}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Reply) GetCall() uint64 {
@@ -2537,6 +2638,20 @@ func (x *Reply) GetLacking() []uint32 {
 	return nil
 }
 
+func (x *Reply) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *Reply) GetUnshipped() bool {
+	if x != nil {
+		return x.Unshipped
+	}
+	return false
+}
+
 func (x *Reply) GetReusable() *Draw {
 	if x != nil {
 		return x.Reusable
@@ -2618,7 +2733,7 @@ type ReadAnsweredJobs struct {
 
 func (x *ReadAnsweredJobs) Reset() {
 	*x = ReadAnsweredJobs{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2745,7 @@ func (x *ReadAnsweredJobs) String() string {
 func (*ReadAnsweredJobs) ProtoMessage() {}
 
 func (x *ReadAnsweredJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[21]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2758,7 @@ func (x *ReadAnsweredJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAnsweredJobs.ProtoReflect.Descriptor instead.
 func (*ReadAnsweredJobs) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{21}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadAnsweredJobs) GetDataset() uint32 {
@@ -2672,7 +2787,7 @@ type AnsweredJobs struct {
 
 func (x *AnsweredJobs) Reset() {
 	*x = AnsweredJobs{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[22]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2799,7 @@ func (x *AnsweredJobs) String() string {
 func (*AnsweredJobs) ProtoMessage() {}
 
 func (x *AnsweredJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[22]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2812,7 @@ func (x *AnsweredJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnsweredJobs.ProtoReflect.Descriptor instead.
 func (*AnsweredJobs) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{22}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AnsweredJobs) GetJobs() []*AnsweredJob {
@@ -2733,7 +2848,7 @@ type AnsweredJob struct {
 
 func (x *AnsweredJob) Reset() {
 	*x = AnsweredJob{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2860,7 @@ func (x *AnsweredJob) String() string {
 func (*AnsweredJob) ProtoMessage() {}
 
 func (x *AnsweredJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[23]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2873,7 @@ func (x *AnsweredJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnsweredJob.ProtoReflect.Descriptor instead.
 func (*AnsweredJob) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{23}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AnsweredJob) GetAnalyst() uint32 {
@@ -2808,7 +2923,7 @@ type RecordCursor struct {
 
 func (x *RecordCursor) Reset() {
 	*x = RecordCursor{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +2935,7 @@ func (x *RecordCursor) String() string {
 func (*RecordCursor) ProtoMessage() {}
 
 func (x *RecordCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[24]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +2948,7 @@ func (x *RecordCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordCursor.ProtoReflect.Descriptor instead.
 func (*RecordCursor) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{24}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecordCursor) GetTerm() uint64 {
@@ -2889,7 +3004,7 @@ type ListedAnswers_Tally struct {
 
 func (x *ListedAnswers_Tally) Reset() {
 	*x = ListedAnswers_Tally{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +3016,7 @@ func (x *ListedAnswers_Tally) String() string {
 func (*ListedAnswers_Tally) ProtoMessage() {}
 
 func (x *ListedAnswers_Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[25]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +3029,7 @@ func (x *ListedAnswers_Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedAnswers_Tally.ProtoReflect.Descriptor instead.
 func (*ListedAnswers_Tally) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *ListedAnswers_Tally) GetPeriod() uint64 {
@@ -2948,7 +3063,7 @@ type Makeup_Level struct {
 
 func (x *Makeup_Level) Reset() {
 	*x = Makeup_Level{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2960,7 +3075,7 @@ func (x *Makeup_Level) String() string {
 func (*Makeup_Level) ProtoMessage() {}
 
 func (x *Makeup_Level) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[26]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +3088,7 @@ func (x *Makeup_Level) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Makeup_Level.ProtoReflect.Descriptor instead.
 func (*Makeup_Level) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Makeup_Level) GetOnFullestDay() int64 {
@@ -3001,7 +3116,7 @@ type Makeup_Peak struct {
 
 func (x *Makeup_Peak) Reset() {
 	*x = Makeup_Peak{}
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3128,7 @@ func (x *Makeup_Peak) String() string {
 func (*Makeup_Peak) ProtoMessage() {}
 
 func (x *Makeup_Peak) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[27]
+	mi := &file_internal_ledger_internal_pb_message_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3141,7 @@ func (x *Makeup_Peak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Makeup_Peak.ProtoReflect.Descriptor instead.
 func (*Makeup_Peak) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{15, 1}
+	return file_internal_ledger_internal_pb_message_proto_rawDescGZIP(), []int{16, 1}
 }
 
 func (x *Makeup_Peak) GetFirst() uint32 {
@@ -3068,7 +3183,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\fR\brequests\x12.\n" +
 	"\areplies\x18\x03 \x03(\v2\x14.ration.ledger.ReplyR\arepliesB\b\n" +
-	"\x06_shard\"\xa9\r\n" +
+	"\x06_shard\"\xfb\r\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06bearer\x18\x13 \x01(\v2\x15.ration.ledger.BearerR\x06bearer\x12\x1f\n" +
@@ -3078,7 +3193,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x06wholes\x18\xa0\x01 \x01(\v2\x15.ration.ledger.SearchR\x06wholes\x12\x1e\n" +
 	"\aaccepts\x18\xa1\x01 \x01(\x04H\x01R\aaccepts\x88\x01\x01\x12\x1b\n" +
 	"\bdeserted\x18\xa2\x01 \x01(\bR\bdeserted\x12\x19\n" +
-	"\adataset\x18\xa3\x01 \x01(\rR\adataset\x12\x18\n" +
+	"\adataset\x18\xa3\x01 \x01(\rR\adataset\x12.\n" +
+	"\x06intent\x18\xaf\x01 \x01(\v2\x15.ration.ledger.IntentR\x06intent\x12\x18\n" +
 	"\x06submit\x18\x02 \x01(\fH\x00R\x06submit\x12)\n" +
 	"\x0fsubmit_dataless\x18\x1c \x01(\fH\x00R\x0esubmitDataless\x12,\n" +
 	"\x11submit_reuse_only\x18\x1e \x01(\fH\x00R\x0fsubmitReuseOnly\x12/\n" +
@@ -3095,7 +3211,9 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05check\x18\x19 \x01(\v2\x13.ration.ledger.DrawH\x00R\x05check\x12+\n" +
 	"\x04find\x18\a \x01(\v2\x15.ration.ledger.JobKeyH\x00R\x04find\x12)\n" +
 	"\x04page\x18\b \x01(\v2\x13.ration.ledger.PageH\x00R\x04page\x12\x16\n" +
-	"\x05learn\x18\x1d \x01(\fH\x00R\x05learn\x12,\n" +
+	"\x05learn\x18\x1d \x01(\fH\x00R\x05learn\x12 \n" +
+	"\n" +
+	"settle_ids\x18\xb0\x01 \x01(\x04H\x00R\tsettleIds\x12,\n" +
 	"\x05round\x18\x1a \x01(\v2\x14.ration.ledger.RoundH\x00R\x05round\x122\n" +
 	"\ainquire\x18\v \x01(\v2\x16.ration.ledger.AttemptH\x00R\ainquire\x12.\n" +
 	"\x05fence\x18\f \x01(\v2\x16.ration.ledger.AttemptH\x00R\x05fence\x12;\n" +
@@ -3112,7 +3230,11 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\arecover\x18\x16 \x01(\v2\x16.ration.ledger.RecoverH\x00R\arecoverB\x06\n" +
 	"\x04kindB\n" +
 	"\n" +
-	"\b_accepts\";\n" +
+	"\b_accepts\"R\n" +
+	"\x06Intent\x12\x1a\n" +
+	"\tis_own_id\x18\x01 \x01(\bR\aisOwnId\x12\x16\n" +
+	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12\x14\n" +
+	"\x05homes\x18\x03 \x03(\rR\x05homes\";\n" +
 	"\x06Bearer\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\rR\x04user\x12\x1d\n" +
 	"\n" +
@@ -3232,7 +3354,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12\x12\n" +
 	"\x04uses\x18\x04 \x01(\bR\x04uses\x12!\n" +
 	"\fwaiting_from\x18\x05 \x01(\x04R\vwaitingFrom\x12%\n" +
-	"\x0eskipped_millis\x18\x06 \x01(\x03R\rskippedMillis\"\xa4\v\n" +
+	"\x0eskipped_millis\x18\x06 \x01(\x03R\rskippedMillis\"\xdc\v\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.ration.ledger.StatusR\x06status\x12\x16\n" +
@@ -3259,7 +3381,9 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05stuck\x18\x15 \x03(\v2\x19.ration.ledger.UnfinishedR\x05stuck\x12\x14\n" +
 	"\x05marks\x18\x16 \x03(\fR\x05marks\x12\x18\n" +
 	"\acreated\x18\x17 \x01(\bR\acreated\x12\x18\n" +
-	"\alacking\x18\x18 \x03(\rR\alacking\x12/\n" +
+	"\alacking\x18\x18 \x03(\rR\alacking\x12\x17\n" +
+	"\x06ticket\x18\xaf\x01 \x01(\x06R\x06ticket\x12\x1d\n" +
+	"\tunshipped\x18\xb0\x01 \x01(\bR\tunshipped\x12/\n" +
 	"\breusable\x18\x1e \x01(\v2\x13.ration.ledger.DrawR\breusable\x12/\n" +
 	"\acoarser\x18. \x03(\v2\x15.ration.ledger.ScalesR\acoarser\x12<\n" +
 	"\x0ecoarser_wholes\x18/ \x03(\v2\x15.ration.ledger.ScalesR\rcoarserWholes\x126\n" +
@@ -3294,7 +3418,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\tFreshness\x12\x13\n" +
 	"\x0fFRESHNESS_LOOSE\x10\x00\x12\x15\n" +
 	"\x11FRESHNESS_CURRENT\x10\x01\x12\x15\n" +
-	"\x11FRESHNESS_SETTLED\x10\x02*\xd8\x01\n" +
+	"\x11FRESHNESS_SETTLED\x10\x02*\x8c\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x11\n" +
 	"\rSTATUS_BEHIND\x10\x01\x12\x12\n" +
@@ -3305,7 +3429,9 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x11STATUS_UNREADABLE\x10\x05\x12\x12\n" +
 	"\x0eSTATUS_NO_ROOM\x10-\x12\x10\n" +
 	"\fSTATUS_STALE\x10.\x12\x14\n" +
-	"\x10STATUS_HAS_WHOLE\x10/*J\n" +
+	"\x10STATUS_HAS_WHOLE\x10/\x12\x18\n" +
+	"\x13STATUS_NEEDS_INTENT\x10\xaf\x01\x12\x18\n" +
+	"\x13STATUS_RIVAL_SILENT\x10\xb0\x01*J\n" +
 	"\aOutcome\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
@@ -3324,7 +3450,7 @@ func file_internal_ledger_internal_pb_message_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_ledger_internal_pb_message_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_ledger_internal_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_ledger_internal_pb_message_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_ledger_internal_pb_message_proto_goTypes = []any{
 	(Freshness)(0),              // 0: ration.ledger.Freshness
 	(Status)(0),                 // 1: ration.ledger.Status
@@ -3332,127 +3458,129 @@ var file_internal_ledger_internal_pb_message_proto_goTypes = []any{
 	(*Message)(nil),             // 3: ration.ledger.Message
 	(*Received)(nil),            // 4: ration.ledger.Received
 	(*Request)(nil),             // 5: ration.ledger.Request
-	(*Bearer)(nil),              // 6: ration.ledger.Bearer
-	(*Lookup)(nil),              // 7: ration.ledger.Lookup
-	(*Page)(nil),                // 8: ration.ledger.Page
-	(*Round)(nil),               // 9: ration.ledger.Round
-	(*Refusal)(nil),             // 10: ration.ledger.Refusal
-	(*Reserve)(nil),             // 11: ration.ledger.Reserve
-	(*Read)(nil),                // 12: ration.ledger.Read
-	(*ReadAnswers)(nil),         // 13: ration.ledger.ReadAnswers
-	(*ListedAnswers)(nil),       // 14: ration.ledger.ListedAnswers
-	(*ReadUsage)(nil),           // 15: ration.ledger.ReadUsage
-	(*Usage)(nil),               // 16: ration.ledger.Usage
-	(*ReadMakeup)(nil),          // 17: ration.ledger.ReadMakeup
-	(*Makeup)(nil),              // 18: ration.ledger.Makeup
-	(*ReadCharges)(nil),         // 19: ration.ledger.ReadCharges
-	(*Survey)(nil),              // 20: ration.ledger.Survey
-	(*Grant)(nil),               // 21: ration.ledger.Grant
-	(*ReadShared)(nil),          // 22: ration.ledger.ReadShared
-	(*Reply)(nil),               // 23: ration.ledger.Reply
-	(*ReadAnsweredJobs)(nil),    // 24: ration.ledger.ReadAnsweredJobs
-	(*AnsweredJobs)(nil),        // 25: ration.ledger.AnsweredJobs
-	(*AnsweredJob)(nil),         // 26: ration.ledger.AnsweredJob
-	(*RecordCursor)(nil),        // 27: ration.ledger.RecordCursor
-	(*ListedAnswers_Tally)(nil), // 28: ration.ledger.ListedAnswers.Tally
-	(*Makeup_Level)(nil),        // 29: ration.ledger.Makeup.Level
-	(*Makeup_Peak)(nil),         // 30: ration.ledger.Makeup.Peak
-	(*Search)(nil),              // 31: ration.ledger.Search
-	(*JobKey)(nil),              // 32: ration.ledger.JobKey
-	(*Draw)(nil),                // 33: ration.ledger.Draw
-	(*Attempt)(nil),             // 34: ration.ledger.Attempt
-	(*Vetoes)(nil),              // 35: ration.ledger.Vetoes
-	(*Unlock)(nil),              // 36: ration.ledger.Unlock
-	(*Recover)(nil),             // 37: ration.ledger.Recover
-	(*Claim)(nil),               // 38: ration.ledger.Claim
-	(*Listing)(nil),             // 39: ration.ledger.Listing
-	(*Resolve)(nil),             // 40: ration.ledger.Resolve
-	(*budget.Verdict)(nil),      // 41: ration.budget.Verdict
-	(*Job)(nil),                 // 42: ration.ledger.Job
-	(*budget.Outline)(nil),      // 43: ration.budget.Outline
-	(*Obstacle)(nil),            // 44: ration.ledger.Obstacle
-	(*budget.Snapshot)(nil),     // 45: ration.budget.Snapshot
-	(*Hold)(nil),                // 46: ration.ledger.Hold
-	(*Head)(nil),                // 47: ration.ledger.Head
-	(*Waiter)(nil),              // 48: ration.ledger.Waiter
-	(*scheduler.Report)(nil),    // 49: ration.scheduler.Report
-	(*SharedUse)(nil),           // 50: ration.ledger.SharedUse
-	(*Unfinished)(nil),          // 51: ration.ledger.Unfinished
-	(*Scales)(nil),              // 52: ration.ledger.Scales
-	(*Veto)(nil),                // 53: ration.ledger.Veto
+	(*Intent)(nil),              // 6: ration.ledger.Intent
+	(*Bearer)(nil),              // 7: ration.ledger.Bearer
+	(*Lookup)(nil),              // 8: ration.ledger.Lookup
+	(*Page)(nil),                // 9: ration.ledger.Page
+	(*Round)(nil),               // 10: ration.ledger.Round
+	(*Refusal)(nil),             // 11: ration.ledger.Refusal
+	(*Reserve)(nil),             // 12: ration.ledger.Reserve
+	(*Read)(nil),                // 13: ration.ledger.Read
+	(*ReadAnswers)(nil),         // 14: ration.ledger.ReadAnswers
+	(*ListedAnswers)(nil),       // 15: ration.ledger.ListedAnswers
+	(*ReadUsage)(nil),           // 16: ration.ledger.ReadUsage
+	(*Usage)(nil),               // 17: ration.ledger.Usage
+	(*ReadMakeup)(nil),          // 18: ration.ledger.ReadMakeup
+	(*Makeup)(nil),              // 19: ration.ledger.Makeup
+	(*ReadCharges)(nil),         // 20: ration.ledger.ReadCharges
+	(*Survey)(nil),              // 21: ration.ledger.Survey
+	(*Grant)(nil),               // 22: ration.ledger.Grant
+	(*ReadShared)(nil),          // 23: ration.ledger.ReadShared
+	(*Reply)(nil),               // 24: ration.ledger.Reply
+	(*ReadAnsweredJobs)(nil),    // 25: ration.ledger.ReadAnsweredJobs
+	(*AnsweredJobs)(nil),        // 26: ration.ledger.AnsweredJobs
+	(*AnsweredJob)(nil),         // 27: ration.ledger.AnsweredJob
+	(*RecordCursor)(nil),        // 28: ration.ledger.RecordCursor
+	(*ListedAnswers_Tally)(nil), // 29: ration.ledger.ListedAnswers.Tally
+	(*Makeup_Level)(nil),        // 30: ration.ledger.Makeup.Level
+	(*Makeup_Peak)(nil),         // 31: ration.ledger.Makeup.Peak
+	(*Search)(nil),              // 32: ration.ledger.Search
+	(*JobKey)(nil),              // 33: ration.ledger.JobKey
+	(*Draw)(nil),                // 34: ration.ledger.Draw
+	(*Attempt)(nil),             // 35: ration.ledger.Attempt
+	(*Vetoes)(nil),              // 36: ration.ledger.Vetoes
+	(*Unlock)(nil),              // 37: ration.ledger.Unlock
+	(*Recover)(nil),             // 38: ration.ledger.Recover
+	(*Claim)(nil),               // 39: ration.ledger.Claim
+	(*Listing)(nil),             // 40: ration.ledger.Listing
+	(*Resolve)(nil),             // 41: ration.ledger.Resolve
+	(*budget.Verdict)(nil),      // 42: ration.budget.Verdict
+	(*Job)(nil),                 // 43: ration.ledger.Job
+	(*budget.Outline)(nil),      // 44: ration.budget.Outline
+	(*Obstacle)(nil),            // 45: ration.ledger.Obstacle
+	(*budget.Snapshot)(nil),     // 46: ration.budget.Snapshot
+	(*Hold)(nil),                // 47: ration.ledger.Hold
+	(*Head)(nil),                // 48: ration.ledger.Head
+	(*Waiter)(nil),              // 49: ration.ledger.Waiter
+	(*scheduler.Report)(nil),    // 50: ration.scheduler.Report
+	(*SharedUse)(nil),           // 51: ration.ledger.SharedUse
+	(*Unfinished)(nil),          // 52: ration.ledger.Unfinished
+	(*Scales)(nil),              // 53: ration.ledger.Scales
+	(*Veto)(nil),                // 54: ration.ledger.Veto
 }
 var file_internal_ledger_internal_pb_message_proto_depIdxs = []int32{
 	5,  // 0: ration.ledger.Message.requests:type_name -> ration.ledger.Request
-	23, // 1: ration.ledger.Message.replies:type_name -> ration.ledger.Reply
-	23, // 2: ration.ledger.Received.replies:type_name -> ration.ledger.Reply
-	6,  // 3: ration.ledger.Request.bearer:type_name -> ration.ledger.Bearer
-	31, // 4: ration.ledger.Request.wholes:type_name -> ration.ledger.Search
-	7,  // 5: ration.ledger.Request.lookup:type_name -> ration.ledger.Lookup
-	32, // 6: ration.ledger.Request.watch:type_name -> ration.ledger.JobKey
-	32, // 7: ration.ledger.Request.cancel:type_name -> ration.ledger.JobKey
-	32, // 8: ration.ledger.Request.working:type_name -> ration.ledger.JobKey
-	32, // 9: ration.ledger.Request.unable:type_name -> ration.ledger.JobKey
-	32, // 10: ration.ledger.Request.abandon:type_name -> ration.ledger.JobKey
-	32, // 11: ration.ledger.Request.number_computation:type_name -> ration.ledger.JobKey
-	33, // 12: ration.ledger.Request.check:type_name -> ration.ledger.Draw
-	32, // 13: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
-	8,  // 14: ration.ledger.Request.page:type_name -> ration.ledger.Page
-	9,  // 15: ration.ledger.Request.round:type_name -> ration.ledger.Round
-	34, // 16: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
-	34, // 17: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
-	35, // 18: ration.ledger.Request.list_refunds:type_name -> ration.ledger.Vetoes
-	12, // 19: ration.ledger.Request.read:type_name -> ration.ledger.Read
-	19, // 20: ration.ledger.Request.charges:type_name -> ration.ledger.ReadCharges
-	15, // 21: ration.ledger.Request.usage:type_name -> ration.ledger.ReadUsage
-	17, // 22: ration.ledger.Request.makeup:type_name -> ration.ledger.ReadMakeup
-	22, // 23: ration.ledger.Request.shared:type_name -> ration.ledger.ReadShared
-	20, // 24: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
-	36, // 25: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
-	21, // 26: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
-	37, // 27: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
-	38, // 28: ration.ledger.Page.waiting:type_name -> ration.ledger.Claim
-	11, // 29: ration.ledger.Round.reserves:type_name -> ration.ledger.Reserve
-	39, // 30: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
-	40, // 31: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
-	41, // 32: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
-	34, // 33: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
-	38, // 34: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
-	0,  // 35: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
-	42, // 36: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
-	13, // 37: ration.ledger.Read.answers:type_name -> ration.ledger.ReadAnswers
-	24, // 38: ration.ledger.Read.answered_jobs:type_name -> ration.ledger.ReadAnsweredJobs
-	43, // 39: ration.ledger.Read.columns:type_name -> ration.budget.Outline
-	28, // 40: ration.ledger.ListedAnswers.tallies:type_name -> ration.ledger.ListedAnswers.Tally
-	29, // 41: ration.ledger.Makeup.levels:type_name -> ration.ledger.Makeup.Level
-	30, // 42: ration.ledger.Makeup.peaks:type_name -> ration.ledger.Makeup.Peak
-	1,  // 43: ration.ledger.Reply.status:type_name -> ration.ledger.Status
-	44, // 44: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
-	39, // 45: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
-	2,  // 46: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
-	45, // 47: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
-	46, // 48: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
-	47, // 49: ration.ledger.Reply.head:type_name -> ration.ledger.Head
-	48, // 50: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
-	49, // 51: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
-	10, // 52: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
-	16, // 53: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
-	18, // 54: ration.ledger.Reply.makeup:type_name -> ration.ledger.Makeup
-	50, // 55: ration.ledger.Reply.shared_uses:type_name -> ration.ledger.SharedUse
-	51, // 56: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
-	33, // 57: ration.ledger.Reply.reusable:type_name -> ration.ledger.Draw
-	52, // 58: ration.ledger.Reply.coarser:type_name -> ration.ledger.Scales
-	52, // 59: ration.ledger.Reply.coarser_wholes:type_name -> ration.ledger.Scales
-	14, // 60: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
-	25, // 61: ration.ledger.Reply.answered_jobs:type_name -> ration.ledger.AnsweredJobs
-	53, // 62: ration.ledger.Reply.refunds:type_name -> ration.ledger.Veto
-	27, // 63: ration.ledger.ReadAnsweredJobs.from:type_name -> ration.ledger.RecordCursor
-	26, // 64: ration.ledger.AnsweredJobs.jobs:type_name -> ration.ledger.AnsweredJob
-	27, // 65: ration.ledger.AnsweredJobs.next:type_name -> ration.ledger.RecordCursor
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	24, // 1: ration.ledger.Message.replies:type_name -> ration.ledger.Reply
+	24, // 2: ration.ledger.Received.replies:type_name -> ration.ledger.Reply
+	7,  // 3: ration.ledger.Request.bearer:type_name -> ration.ledger.Bearer
+	32, // 4: ration.ledger.Request.wholes:type_name -> ration.ledger.Search
+	6,  // 5: ration.ledger.Request.intent:type_name -> ration.ledger.Intent
+	8,  // 6: ration.ledger.Request.lookup:type_name -> ration.ledger.Lookup
+	33, // 7: ration.ledger.Request.watch:type_name -> ration.ledger.JobKey
+	33, // 8: ration.ledger.Request.cancel:type_name -> ration.ledger.JobKey
+	33, // 9: ration.ledger.Request.working:type_name -> ration.ledger.JobKey
+	33, // 10: ration.ledger.Request.unable:type_name -> ration.ledger.JobKey
+	33, // 11: ration.ledger.Request.abandon:type_name -> ration.ledger.JobKey
+	33, // 12: ration.ledger.Request.number_computation:type_name -> ration.ledger.JobKey
+	34, // 13: ration.ledger.Request.check:type_name -> ration.ledger.Draw
+	33, // 14: ration.ledger.Request.find:type_name -> ration.ledger.JobKey
+	9,  // 15: ration.ledger.Request.page:type_name -> ration.ledger.Page
+	10, // 16: ration.ledger.Request.round:type_name -> ration.ledger.Round
+	35, // 17: ration.ledger.Request.inquire:type_name -> ration.ledger.Attempt
+	35, // 18: ration.ledger.Request.fence:type_name -> ration.ledger.Attempt
+	36, // 19: ration.ledger.Request.list_refunds:type_name -> ration.ledger.Vetoes
+	13, // 20: ration.ledger.Request.read:type_name -> ration.ledger.Read
+	20, // 21: ration.ledger.Request.charges:type_name -> ration.ledger.ReadCharges
+	16, // 22: ration.ledger.Request.usage:type_name -> ration.ledger.ReadUsage
+	18, // 23: ration.ledger.Request.makeup:type_name -> ration.ledger.ReadMakeup
+	23, // 24: ration.ledger.Request.shared:type_name -> ration.ledger.ReadShared
+	21, // 25: ration.ledger.Request.survey:type_name -> ration.ledger.Survey
+	37, // 26: ration.ledger.Request.unlock:type_name -> ration.ledger.Unlock
+	22, // 27: ration.ledger.Request.grant:type_name -> ration.ledger.Grant
+	38, // 28: ration.ledger.Request.recover:type_name -> ration.ledger.Recover
+	39, // 29: ration.ledger.Page.waiting:type_name -> ration.ledger.Claim
+	12, // 30: ration.ledger.Round.reserves:type_name -> ration.ledger.Reserve
+	40, // 31: ration.ledger.Round.listings:type_name -> ration.ledger.Listing
+	41, // 32: ration.ledger.Round.resolves:type_name -> ration.ledger.Resolve
+	42, // 33: ration.ledger.Refusal.verdict:type_name -> ration.budget.Verdict
+	35, // 34: ration.ledger.Reserve.attempt:type_name -> ration.ledger.Attempt
+	39, // 35: ration.ledger.Reserve.claim:type_name -> ration.ledger.Claim
+	0,  // 36: ration.ledger.Read.freshness:type_name -> ration.ledger.Freshness
+	43, // 37: ration.ledger.Read.reuse:type_name -> ration.ledger.Job
+	14, // 38: ration.ledger.Read.answers:type_name -> ration.ledger.ReadAnswers
+	25, // 39: ration.ledger.Read.answered_jobs:type_name -> ration.ledger.ReadAnsweredJobs
+	44, // 40: ration.ledger.Read.columns:type_name -> ration.budget.Outline
+	29, // 41: ration.ledger.ListedAnswers.tallies:type_name -> ration.ledger.ListedAnswers.Tally
+	30, // 42: ration.ledger.Makeup.levels:type_name -> ration.ledger.Makeup.Level
+	31, // 43: ration.ledger.Makeup.peaks:type_name -> ration.ledger.Makeup.Peak
+	1,  // 44: ration.ledger.Reply.status:type_name -> ration.ledger.Status
+	45, // 45: ration.ledger.Reply.obstacle:type_name -> ration.ledger.Obstacle
+	40, // 46: ration.ledger.Reply.listings:type_name -> ration.ledger.Listing
+	2,  // 47: ration.ledger.Reply.outcome:type_name -> ration.ledger.Outcome
+	46, // 48: ration.ledger.Reply.snapshot:type_name -> ration.budget.Snapshot
+	47, // 49: ration.ledger.Reply.holds:type_name -> ration.ledger.Hold
+	48, // 50: ration.ledger.Reply.head:type_name -> ration.ledger.Head
+	49, // 51: ration.ledger.Reply.waiters:type_name -> ration.ledger.Waiter
+	50, // 52: ration.ledger.Reply.demand:type_name -> ration.scheduler.Report
+	11, // 53: ration.ledger.Reply.refusals:type_name -> ration.ledger.Refusal
+	17, // 54: ration.ledger.Reply.usage:type_name -> ration.ledger.Usage
+	19, // 55: ration.ledger.Reply.makeup:type_name -> ration.ledger.Makeup
+	51, // 56: ration.ledger.Reply.shared_uses:type_name -> ration.ledger.SharedUse
+	52, // 57: ration.ledger.Reply.stuck:type_name -> ration.ledger.Unfinished
+	34, // 58: ration.ledger.Reply.reusable:type_name -> ration.ledger.Draw
+	53, // 59: ration.ledger.Reply.coarser:type_name -> ration.ledger.Scales
+	53, // 60: ration.ledger.Reply.coarser_wholes:type_name -> ration.ledger.Scales
+	15, // 61: ration.ledger.Reply.answers:type_name -> ration.ledger.ListedAnswers
+	26, // 62: ration.ledger.Reply.answered_jobs:type_name -> ration.ledger.AnsweredJobs
+	54, // 63: ration.ledger.Reply.refunds:type_name -> ration.ledger.Veto
+	28, // 64: ration.ledger.ReadAnsweredJobs.from:type_name -> ration.ledger.RecordCursor
+	27, // 65: ration.ledger.AnsweredJobs.jobs:type_name -> ration.ledger.AnsweredJob
+	28, // 66: ration.ledger.AnsweredJobs.next:type_name -> ration.ledger.RecordCursor
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_ledger_internal_pb_message_proto_init() }
@@ -3481,6 +3609,7 @@ func file_internal_ledger_internal_pb_message_proto_init() {
 		(*Request_Find)(nil),
 		(*Request_Page)(nil),
 		(*Request_Learn)(nil),
+		(*Request_SettleIds)(nil),
 		(*Request_Round)(nil),
 		(*Request_Inquire)(nil),
 		(*Request_Fence)(nil),
@@ -3502,7 +3631,7 @@ func file_internal_ledger_internal_pb_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_internal_pb_message_proto_rawDesc), len(file_internal_ledger_internal_pb_message_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
