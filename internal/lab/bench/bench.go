@@ -151,10 +151,15 @@ func (r *replay) read(ctx context.Context, source io.Reader) error {
 		return fmt.Errorf("the trace needs %d days, but only the last %d of %s are loaded", r.days.Len(), loaded.Len(), r.Dataset)
 	}
 	run := strconv.FormatInt(time.Now().UnixMicro(), 36) + "-"
+	ids := map[[2]string]string{}
 	for i := range r.outcomes {
 		o := &r.outcomes[i]
-		o.id = run + spellable(o.ID)
 		o.request = client.JobRequest{SQL: o.SQL, From: dayOf(o.First), To: dayOf(o.Last), Rho: o.Rho, Epsilon: o.Epsilon, Error: o.Error, Patience: &o.Patience, Reuse: &r.Reuse}
+		key := [2]string{o.Analyst, o.ID}
+		if ids[key] == "" { // bound, like those that the clients generate
+			ids[key] = apitypes.BindID(run+spellable(o.ID), o.request)
+		}
+		o.id = ids[key]
 	}
 	return nil
 }
