@@ -3,11 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
-	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,9 +24,11 @@ import (
 // An intent is a file in the vault which says that a job ID may be used at some home. Two homes that can't reach each other
 // find out through it that they have the same ID. journal/intents.md has the rules and the argument.
 //
-// Its name is ids/ANALYST/DIGIT/HASH_HOME_RANDOM, and it holds the ID. The hash's first digit keeps a folder's listing short.
+// Its name is ids/ANALYST/HASH/HOME_TICKET, and it holds the ID.
 
 const intentsFolder = "ids/"
+
+var intentName = regexp.MustCompile(`^ids/\d+/[0-9a-f]{32}/(\d+)_[0-9a-f]+$`)
 
 const (
 	// A job waits briefPatience for the vault if it can do without it, and otherwise longPatience.
@@ -57,14 +60,16 @@ func (in *Intents) areInUse() bool {
 
 func intentsOf(analyst uint32) string { return fmt.Sprintf("%s%d/", intentsFolder, analyst) }
 
-func intentsFor(analyst uint32, id string) string {
-	hash := sha256.Sum256([]byte(id))
-	return fmt.Sprintf("%s%x/%x_", intentsOf(analyst), hash[0]%16, hash[1:17])
+// intentsFor keys its hash with the vault's ID, which the store has only encrypted.
+func (in *Intents) intentsFor(analyst uint32, id string) string {
+	hash := hmac.New(sha256.New, []byte(in.client.host.View().Vault.ID))
+	hash.Write([]byte(id))
+	return fmt.Sprintf("%s%x/", intentsOf(analyst), hash.Sum(nil)[:16])
 }
 
 // homeIn returns -1 for a name that is no intent's.
 func (in *Intents) homeIn(name string) int {
-	if parts := strings.Split(path.Base(name), "_"); len(parts) == 3 {
+	if parts := intentName.FindStringSubmatch(name); parts != nil {
 		if home, err := strconv.Atoi(parts[1]); err == nil && home < in.client.Shards() {
 			return home
 		}
@@ -81,7 +86,7 @@ func (in *Intents) submit(ctx context.Context, home int, job *pb.Job, submission
 		reply, err := in.client.caller.ask(ctx, home, required, submission)
 		switch reply.GetStatus() {
 		case pb.Status_STATUS_NEEDS_INTENT:
-			submission.Intent.Ticket, submission.Intent.Homes = reply.Ticket, in.declare(ctx, home, job, submission.Intent.IsOwnId)
+			submission.Intent.Ticket, submission.Intent.Homes = reply.Ticket, in.declare(ctx, home, reply.Ticket, job)
 		case pb.Status_STATUS_RIVAL_SILENT:
 			return nil, errRivalSilent
 		default:
@@ -96,18 +101,16 @@ var errRivalSilent = apitypes.Errorf(http.StatusServiceUnavailable, "no_majority
 		"Retry with the same ID. If this lasts, tell an operator.")
 
 // declare writes an intent, and returns the homes that must log the ID's claim before its job is logged.
-func (in *Intents) declare(ctx context.Context, home int, job *pb.Job, isOwnID bool) (homes []uint32) {
-	host, shards := in.client.host, in.client.everyShard()
+func (in *Intents) declare(ctx context.Context, home int, ticket uint64, job *pb.Job) (homes []uint32) {
+	host, shards, isOwnID := in.client.host, in.client.everyShard(), !apitypes.IsBound(job.Id)
 	mustBeSure, limit := isOwnID && host.View().Vault.Allowance == catalog.NoAllowance, briefPatience
-	if mustBeSure && slices.ContainsFunc(shards, func(shard int) bool { return !host.Reachable(shard) }) {
+	if mustBeSure && !in.reachesAll() {
 		limit = longPatience
 	}
 	files, done := in.Vault(ctx, limit)
 	defer done()
-	var random [8]byte
-	host.Random(random[:])
-	prefix := intentsFor(job.Claim.Analyst, job.Id)
-	err := files.Put(fmt.Sprintf("%s%d_%x", prefix, home, random), []byte(job.Id))
+	prefix := in.intentsFor(job.Claim.Analyst, job.Id)
+	err := files.Put(fmt.Sprintf("%s%d_%x", prefix, home, ticket), []byte(job.Id))
 	var names []string
 	if err == nil && isOwnID {
 		names, err = files.List(prefix)
@@ -151,7 +154,7 @@ func (in *Intents) Unlisted(ctx context.Context, user *catalog.User, homes []int
 
 // Sweep deletes the intents whose IDs every shard has kept. Several nodes may sweep at once.
 func (in *Intents) Sweep(ctx context.Context) error {
-	if !in.areInUse() || !in.mayAllSettle() {
+	if !in.areInUse() || !in.reachesAll() {
 		return nil
 	}
 	files, done := in.Vault(ctx, 0)
@@ -166,7 +169,7 @@ func (in *Intents) Sweep(ctx context.Context) error {
 	return in.inParallel(ctx, len(names), func(i int) error { return files.Delete(names[i]) })
 }
 
-func (in *Intents) mayAllSettle() bool {
+func (in *Intents) reachesAll() bool {
 	return !slices.ContainsFunc(in.client.everyShard(), func(shard int) bool { return !in.client.host.Reachable(shard) })
 }
 
@@ -174,7 +177,7 @@ var errShardAway = errors.New("a ledger shard is out of reach")
 
 // Settle returns nil once every shard has kept the ID of each job whose intent is in the vault now, or that was planned before a version of the catalog.
 func (in *Intents) Settle(ctx context.Context, catalogVersion uint64) error {
-	if !in.mayAllSettle() { // and each try makes the jobs that are writing an intent write another
+	if !in.reachesAll() { // and each try makes the jobs that are writing an intent write another
 		return errShardAway
 	}
 	if vault := in.client.host.View().Vault; vault != nil {

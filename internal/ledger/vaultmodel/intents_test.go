@@ -48,7 +48,7 @@ type side struct {
 	phase         tryPhase
 	tries, holds  uint8 // holds is the try's ticket
 	foundOther    bool
-	files, listed set // its intents by try, in the vault and in the sweep's listing
+	files, listed set // its intents by ticket, in the vault and in the sweep's listing
 }
 
 type intentsState struct {
@@ -83,7 +83,7 @@ func (m intents) try(s intentsState, who int, change sideChange) {
 	change("arrives", mayStart && m.moves && (who == 0 && !now.log.update || who == 1 && s.swept), func(own, _ *side) {
 		own.phase, own.tries = deciding, own.tries+1
 	})
-	write := func(own, _ *side) { own.phase, own.files = own.phase+1, own.files|m.fileOf(own.tries) }
+	write := func(own, _ *side) { own.phase, own.files = own.phase+1, own.files|m.fileOf(own.holds) }
 	list := func(own, other *side) { own.phase, own.foundOther = own.phase+1, other.files != 0 }
 	writesAt, listsAt := ticketed, written
 	if m.bug == "looks before it writes" {
@@ -116,11 +116,11 @@ func (m intents) try(s intentsState, who int, change sideChange) {
 	change("is decided", now.phase == deciding, func(own, _ *side) { own.phase, own.log.job = unsent, !own.log.rivalClaim })
 }
 
-func (m intents) fileOf(try uint8) set {
-	if m.bug == "tries share a file" {
+func (m intents) fileOf(ticket uint8) set {
+	if m.bug == "tickets share a file" {
 		return 1
 	}
-	return 1 << try
+	return 1 << ticket
 }
 
 func (s side) isInAttempt() bool { return s.phase >= claiming }
@@ -138,6 +138,7 @@ func (m intents) home(s intentsState, who int, change sideChange) {
 			own.ticket++
 		}
 	})
+	change("a deposed leader replies", s.isSweeping && s.faults > 0 && m.bug == "any leader settles", func(own, _ *side) { own.settling = settled })
 	change("has no attempt", now.settling == awaitingAttempt && (!now.isInAttempt() || m.bug == "settling ignores attempts"), func(own, _ *side) {
 		own.settling, own.mustTell = awaitingOther, own.log.job && m.bug != "settling tells nobody"
 	})
@@ -214,10 +215,10 @@ func TestPlantedMistakesInIntentsAreCaught(t *testing.T) {
 	} {
 		check(t, bug, shared, intents{tries: 1, bug: bug})
 	}
-	for _, bug := range []string{"a logged ID counts as kept", "a new leader keeps the ticket"} {
+	for _, bug := range []string{"a logged ID counts as kept", "a new leader keeps the ticket", "any leader settles"} {
 		check(t, bug, shared, intents{tries: 1, faults: 1, restores: true, bug: bug})
 	}
-	check(t, "tries share a file", shared, intents{tries: 2, bug: "tries share a file"})
+	check(t, "tickets share a file", shared, intents{tries: 2, bug: "tickets share a file"})
 	for _, bug := range []string{"settles before the update", "a logged ID counts as kept", "settling ignores attempts", "settling tells nobody"} {
 		check(t, "after an update, "+bug, shared, intents{tries: 1, faults: 1, restores: true, moves: true, bug: bug})
 	}
