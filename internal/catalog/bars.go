@@ -61,6 +61,13 @@ func (b *bars) has(view *View, hash tokenHash) bool {
 	return found && !view.hasRevocation(hash, revokedBefore)
 }
 
+// IsBarred reports whether a revocation of a user's tokens waits for the vault.
+func (c *follower) IsBarred(id uint32) bool {
+	view := c.View()
+	user := view.User(id)
+	return user != nil && slices.ContainsFunc(user.Tokens, func(token Token) bool { return c.bars.has(view, token.hash) })
+}
+
 // passOn lists the bars for a peer, and forgets those whose revocation has reached a view.
 func (b *bars) passOn(view *View, reply *catalogpb.Exchange) {
 	b.mutex.Lock()

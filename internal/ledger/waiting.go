@@ -8,6 +8,11 @@ const LongestWaitForFree = 2 * time.Minute
 // ConnectionMark is the mark of a job that a database connection has sent. Once it waits, it pays only by invitation.
 const ConnectionMark = 1<<32 - 1
 
+// AreOtherMarks reports whether a job and a cancellation have different senders. A job with no mark may have lost it in an upgrade.
+func AreOtherMarks(job, cancellation uint32) bool {
+	return job != 0 && cancellation != 0 && job != cancellation
+}
+
 // Staleness says why a waiting job must be planned again before it is tried. The zero value is no reason.
 type Staleness struct {
 	// OlderSampler says that an upgrade may have mended its query.

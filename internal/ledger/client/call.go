@@ -106,7 +106,7 @@ func (c *caller) begin(shard int, patience patience, request *pb.Request) *call 
 	number := c.lastNumber.Add(1)*uint64(len(c.shards)) + uint64(shard)
 	numbered := &pb.Request{
 		Call: number, Bearer: request.Bearer, Kind: request.Kind,
-		AwaitsFree: request.AwaitsFree, Wholes: request.Wholes, Accepts: request.Accepts, Deserted: request.Deserted, Intent: request.Intent,
+		AwaitsFree: request.AwaitsFree, Wholes: request.Wholes, Accepts: request.Accepts, Deserted: request.Deserted, Mark: request.Mark, Intent: request.Intent,
 	}
 	message := pb.Encode(&pb.Message{Requests: []*pb.Request{numbered}})
 	pending := &call{

@@ -60,6 +60,8 @@ type Client struct {
 
 	// behindMark, if set, reports whether the node has had a newer catalog than it has now.
 	behindMark func() bool
+	// isBarred, if set, reports whether a revocation of a user's tokens waits for the vault.
+	isBarred func(user uint32) bool
 	// expect, if set, is transport.Transport.Expect.
 	expect func(transport.NodeID)
 

@@ -16,7 +16,7 @@ func Connect(
 ) (c *Client, stop func()) {
 	h := &host{network: network, catalog: cat, replicas: replicas, Runtime: NewRuntime()}
 	c = New(network.Self(), h, relay.ThresholdsFor(runtime.GOMAXPROCS(0)))
-	c.behindMark, c.expect = cat.BehindMark, network.Expect
+	c.behindMark, c.isBarred, c.expect = cat.BehindMark, cat.IsBarred, network.Expect
 	cat.Watch(func(view *catalog.View) { c.ArrangeRelays(view, placementOf(view)) })
 	network.Handle(transport.JobReply, func(_ transport.NodeID, bundle []byte) { c.Receive(bundle) })
 	network.OnSilent(c.NodeSilent)

@@ -133,7 +133,14 @@ func (j *Job) standsBefore(other *Job) bool {
 // Cancel ends a waiting job. A job that has ended already is returned as it is. If there
 // is no job, one may be on its way to any shard, so all of them bind the ID.
 func (c *Client) Cancel(ctx context.Context, user *catalog.User, id string) (*Job, error) {
-	return c.cancel(ctx, user, id, cancelRequest(user, id))
+	return c.CancelMarked(ctx, user, id, 0)
+}
+
+// CancelMarked is Cancel, but leaves alone a job that was sent with another mark.
+func (c *Client) CancelMarked(ctx context.Context, user *catalog.User, id string, mark uint32) (*Job, error) {
+	request := cancelRequest(user, id)
+	request.Mark = mark
+	return c.cancel(ctx, user, id, request)
 }
 
 func (c *Client) cancel(ctx context.Context, user *catalog.User, id string, cancel *pb.Request) (*Job, error) {
@@ -143,7 +150,7 @@ func (c *Client) cancel(ctx context.Context, user *catalog.User, id string, canc
 		return nil, ErrUnknownJob
 	case errors.Is(err, ErrUnknownJob):
 		return c.askEveryHome(ctx, cancel)
-	case err != nil || job.State != Waiting:
+	case err != nil || job.State != Waiting || ledger.AreOtherMarks(job.Mark, cancel.Mark): // a home of release 0.6.0 compares none
 		return job, err
 	}
 	reply, err := c.caller.ask(ctx, c.Home(job.Claim.Days), required, cancel)

@@ -113,6 +113,14 @@ func (e *environment) TokensEnd(user uint32, version uint64) int64 {
 	return tokensEnd(e.client.host.View(), user, version)
 }
 
+func (e *environment) IsBeingRevoked(id uint32, after uint64) bool {
+	if isBarred := e.client.isBarred; isBarred != nil && isBarred(id) {
+		return true
+	}
+	user := e.client.host.View().User(id) // which is read last, since a bar ends once the view has its revocation
+	return user != nil && user.RevokedAt > after
+}
+
 func (e *environment) IsDeleted(id uint32) bool {
 	dataset := e.client.host.View().DatasetByID(id)
 	return dataset != nil && dataset.IsDeleted()

@@ -29,6 +29,10 @@ type attempt struct {
 	untilMillis int64
 	reuses      bool
 	whole       wholeKey // zero unless its own answer is a whole one
+	// wholes finds the answers that hold its own. A new job's node may have narrowed that search.
+	wholes *pb.Search
+	// lateWhole is the record of one that was paid for while a new job's attempt ran.
+	lateWhole []byte
 
 	submitter *caller // only on arrival
 	// given is what its node says stands in the way of a charge.
@@ -55,6 +59,8 @@ type attempt struct {
 	counted bool
 	// needsAcceptance says that its job is a database connection's, and that its invitation has yet to end.
 	needsAcceptance bool
+	// wasBehindWhole says that it has waited for another job's whole answer to be applied.
+	wasBehindWhole bool
 	// isQueued says that its check waits for other jobs' checks.
 	isQueued bool
 
@@ -85,6 +91,13 @@ type attempt struct {
 // then calls next once the attempt has ended.
 func (a *attempt) then(next func()) { a.after = append(a.after, next) }
 
+// job decodes the attempt's job, with the search for whole answers that counts for it.
+func (a *attempt) job() *pb.Job {
+	job := pb.Decode[pb.Job](a.encoded)
+	job.Wholes = a.wholes
+	return job
+}
+
 func (a *attempt) holdsAt(shard int) bool { return slices.Contains(a.asked, shard) }
 
 // block records that the job must not be charged, and returns the reason to
@@ -112,7 +125,7 @@ func (a *attempt) missShard(shard int) {
 // start takes the attempt's job decoded, and keeps no hold of that.
 func (l *leader) start(a *attempt, job *pb.Job) {
 	a.key, a.claim, a.dataVersion, a.untilMillis = job.Key(), job.Claim, job.DataVersion, job.UntilMillis
-	l.attempts[a.key], a.reuses, a.whole = a, job.Reuse, wholeKeyOf(job)
+	l.attempts[a.key], a.reuses, a.whole, a.wholes = a, job.Reuse, wholeKeyOf(job), job.Wholes
 	a.unreadable = !job.Reuse && l.unreadable.hasAnswerTo(job)
 	a.startedAt, a.awaited = l.now, 1
 	if a.submitter != nil && !a.probe && a.key.Analyst != pb.Buyer { // a purchase's ID names its day, and so its home
@@ -266,7 +279,7 @@ func (l *leader) conclude(a *attempt) {
 		}
 	}
 	if a.cannotWait && a.probe && !a.wouldWait() {
-		l.start(&attempt{encoded: a.encoded, submitter: a.submitter, given: a.given, intent: a.intent, cannotWait: true, vetted: true, after: a.after}, pb.Decode[pb.Job](a.encoded))
+		l.start(&attempt{encoded: a.encoded, submitter: a.submitter, given: a.given, intent: a.intent, cannotWait: true, vetted: true, after: a.after}, a.job())
 		return
 	}
 	if a.submitter == nil && l.wouldCancelInDoubt(a.key) {
@@ -289,7 +302,13 @@ func (l *leader) conclude(a *attempt) {
 	if a.submitter == nil && a.obstacle == nil && l.hasNewWhole(a) {
 		a.block().Unchecked = true
 	}
+	if a.lateWhole = l.wholeSinceArrival(a); a.lateWhole != nil {
+		l.resolveAttempt(a, false)
+		l.endAttempt(a, state.Result{Status: pb.Status_STATUS_HAS_WHOLE})
+		return
+	}
 	if ahead := l.proposedWholes.aheadOf(a); ahead != nil && l.recently(a.startedAt, longestBehindOthers) {
+		a.wasBehindWhole = true
 		ahead.then(func() { l.conclude(a) })
 		return
 	}
@@ -447,6 +466,8 @@ func (l *leader) endAttempt(a *attempt, r state.Result) {
 	case a.submitter == nil || r.Charged != nil:
 	case r.Status == pb.Status_STATUS_NEEDS_INTENT:
 		l.askForIntent(a)
+	case r.Status == pb.Status_STATUS_HAS_WHOLE:
+		l.replyWithWhole(*a.submitter, a.lateWhole)
 	case r.Status != pb.Status_STATUS_OK:
 		l.reply(*a.submitter, &pb.Reply{Status: r.Status})
 	default:

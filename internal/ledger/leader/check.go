@@ -112,6 +112,10 @@ func (c *check) checkAccessAndPlan() {
 	case c.awaitsDeletion(c.Waiter(a.key)): // even a hold would make that fail
 		c.stop()
 		return
+	case c.env.IsBeingRevoked(a.key.Analyst, c.job.RevokedAt): // in an outage of the vault, the shard logs that only later
+		c.planFor(a.claim.Dataset).bench(c.Waiter(a.key), c.now)
+		c.stop()
+		return
 	case q.Withdrawal == 0 && c.isPast(c.job.UntilMillis):
 		c.start(a, c.job) // its entry cancels it
 		return
@@ -273,6 +277,19 @@ func (l *leader) hasNewWhole(a *attempt) bool {
 	return whole != nil
 }
 
+// wholeSinceArrival returns the record of a whole answer that holds that of a new job which is about to pay, and was paid for since it came.
+func (l *leader) wholeSinceArrival(a *attempt) []byte {
+	if a.submitter == nil || !a.mayPayForPart() || searchStateOf(l.Dataset(a.claim.Dataset)) == a.searchedAt {
+		return nil
+	}
+	return l.wholeRecord(a.job())
+}
+
+// mayPayForPart reports whether an attempt is about to pay for what a whole answer could give it free.
+func (a *attempt) mayPayForPart() bool {
+	return a.obstacle == nil && !a.probe && a.reuses && len(a.wholes.GetFingerprints()) > 0
+}
+
 // proposedWholes has, for each whole answer, the last attempt whose charge for it is proposed and not yet applied.
 // No search finds that answer, though it is ahead in the log of any job that is proposed now.
 type proposedWholes map[wholeKey]*attempt
@@ -299,12 +316,13 @@ func (p proposedWholes) remove(a *attempt) {
 	}
 }
 
-// aheadOf returns an attempt whose answer may hold that of a waiting job which is about to pay, or nil.
+// aheadOf returns an attempt whose answer may hold that of a job which is about to pay, or nil. A new job waits only once,
+// or a stream of jobs whose answers are of no use to each other would be charged one entry at a time.
 func (p proposedWholes) aheadOf(a *attempt) *attempt {
-	if len(p) == 0 || a.submitter != nil || a.obstacle != nil || a.probe || !a.reuses {
+	if len(p) == 0 || !a.mayPayForPart() || a.submitter != nil && a.wasBehindWhole {
 		return nil
 	}
-	for _, fingerprint := range pb.Decode[pb.Job](a.encoded).Wholes.GetFingerprints() {
+	for _, fingerprint := range a.wholes.Fingerprints {
 		var key wholeKey
 		if copy(key[:], fingerprint); p[key] != nil {
 			return p[key]

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"ration/internal/day"
 	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
@@ -134,6 +135,63 @@ func TestAWholeAnswerThatIsJustAheadInTheLogMakesAWaitingJobFree(t *testing.T) {
 			c.run(10 * time.Second)
 			c.wantState(c.record(job), want)
 		}
+	}
+}
+
+func TestANewJobPaysForNoPartOfAnAnswerThatIsAheadOfItInTheLog(t *testing.T) {
+	for _, first := range []int32{0, day.RunDays} { // with holds, the whole answer is applied while the other shard votes
+		for id, want := range map[string]pb.Status{"whole": pb.Status_STATUS_HAS_WHOLE, "unrelated": pb.Status_STATUS_OK} {
+			c, whole, job := newCluster(t, 2, immediate()), newWhole(id), newJob("job", first, day.RunDays, 600)
+			c.finishUpgrade()
+			whole.Claim.First, whole.Claim.Last = first, day.RunDays
+			job.Reuse, job.Wholes = true, &pb.Search{Fingerprints: [][]byte{{5}}, Limits: pb.NewScales(privacy.Scales{Gaussian: []float64{100}})}
+			c.begin(whole)
+			if reply := c.await(c.begin(job)); reply.Status != want {
+				t.Fatalf("from day %d, behind %s, the reply is %v", first, id, reply)
+			}
+			if c.run(time.Second); want == pb.Status_STATUS_HAS_WHOLE {
+				c.wantBalance(day.Day(first), day.RunDays, 0, 10)
+			}
+		}
+	}
+}
+
+func TestAWaitingJobPaysNothingWhileItsRevocationWaitsForTheVault(t *testing.T) {
+	c, job := queueBeforeWholes(t, 0)
+	c.isBarred = true
+	c.unlockEarly(1_000_000)
+	c.run(10 * time.Second)
+	c.wantState(c.record(job), pb.State_STATE_WAITING)
+	c.revoke(1)
+	c.wantState(c.record(job), pb.State_STATE_CANCELLED)
+}
+
+func TestACancellationSparesAnotherSendersJobThatHasJustArrived(t *testing.T) {
+	for mark, want := range map[uint32]pb.State{7: pb.State_STATE_CANCELLED, 8: pb.State_STATE_WAITING} {
+		c, job := newCluster(t, 1, locked()), newJob("job", 0, 6, 600)
+		job.Mark = 7
+		c.begin(job)
+		c.ask(0, &pb.Request{Mark: mark, Kind: &pb.Request_Cancel{Cancel: job.Key().Message()}})
+		c.wantState(c.record(job), want)
+	}
+}
+
+func TestANewLeaderKnowsThatAWholeAnswerIsToBeReplaced(t *testing.T) {
+	c, job := queueBeforeWholes(t, 0, "first")
+	c.unreadable = true
+	part := func(id string) *pb.Job {
+		part := newJob(id, 0, 6, 10)
+		part.Reuse, part.Sampler, part.Wholes = true, 6, job.Wholes
+		return part
+	}
+	c.ask(0, &pb.Request{AwaitsFree: true, Kind: &pb.Request_Submit{Submit: pb.Encode(part("refused"))}})
+	c.run(2 * ledger.LongestWaitForFree)
+	c.wantRefusedForFree(part("refused"))
+	c.ask(0, &pb.Request{Kind: &pb.Request_Cancel{Cancel: job.Key().Message()}})
+	c.members[0].restart()
+	c.buyWhole("whole")
+	if whole := pb.Decode[pb.Record](c.await(c.begin(part("later"))).Original); whole.GetJob().GetId() != "whole" {
+		t.Errorf("the job is given %v", whole)
 	}
 }
 

@@ -37,6 +37,7 @@ type cluster struct {
 	hurried  []uint32 // the nodes that were told that an answer is awaited
 	// tokensEnd is when every user's last token expires.
 	tokensEnd int64
+	isBarred  bool // every user
 	// memoryBytes is each node's.
 	memoryBytes int64
 	// waitingElsewhere counts the jobs that wait at a node's other leaders.
@@ -146,7 +147,8 @@ func (m *member) Pin(claim *pb.Claim, version uint64, _ func() *pb.Tables) *pb.P
 	return &pb.Pin{Version: version, History: 1000 + version}
 }
 
-func (m *member) TokensEnd(uint32, uint64) int64 { return m.tokensEnd }
+func (m *member) IsBeingRevoked(uint32, uint64) bool { return m.isBarred }
+func (m *member) TokensEnd(uint32, uint64) int64     { return m.tokensEnd }
 
 func (m *member) Self() uint32        { return 2 }
 func (m *member) Up(node uint32) bool { return node != m.downNode }

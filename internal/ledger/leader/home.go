@@ -104,15 +104,20 @@ func (l *leader) submit(from caller, encoded []byte, given *pb.Obstacle, wholes 
 	default:
 		job.Wholes = cmp.Or(wholes, job.Wholes)
 		if whole := l.wholeRecord(&job); whole != nil && !given.GetUnchecked() {
-			if pb.Decode[pb.Record](whole).GetDraw().GetAnswerSha256() == nil {
-				l.hurryEntry() // its node will ask until the answer is stored
-			}
-			l.reply(from, &pb.Reply{Status: pb.Status_STATUS_HAS_WHOLE, Original: whole})
+			l.replyWithWhole(from, whole)
 			return
 		}
 		full := job.Derived == nil && l.mayQueueNoMore(key.Analyst) && !l.takeSparePlace(&job)
 		l.start(&attempt{encoded: encoded, submitter: new(from), given: given, intent: intent, cannotWait: full, probe: full}, &job)
 	}
+}
+
+// replyWithWhole tells a new job's node to try an excerpt of a record's answer.
+func (l *leader) replyWithWhole(to caller, whole []byte) {
+	if pb.Decode[pb.Record](whole).GetDraw().GetAnswerSha256() == nil {
+		l.hurryEntry() // its node will ask until the answer is stored
+	}
+	l.reply(to, &pb.Reply{Status: pb.Status_STATUS_HAS_WHOLE, Original: whole})
 }
 
 // mayQueueNoMore reports whether an analyst has reached their own limit, or has as many jobs waiting as the node has room left for.
@@ -233,13 +238,13 @@ func (l *leader) watch(from caller, key pb.Key, accepts uint64) {
 	l.addWatcher(&note.watchers, from, key)
 }
 
-// cancel also binds an ID whose job has not arrived, since it may have overtaken that.
-func (l *leader) cancel(from caller, key pb.Key, isDeserted bool) {
+// cancel also binds an ID whose job has not arrived, since it may have overtaken that. It leaves alone a job with another mark.
+func (l *leader) cancel(from caller, key pb.Key, mark uint32, isDeserted bool) {
 	if running := l.attempts[key]; running != nil && running.submitter != nil {
-		running.then(func() { l.cancel(from, key, isDeserted) })
+		running.then(func() { l.cancel(from, key, mark, isDeserted) })
 		return
 	}
-	if l.Waiter(key) == nil && l.Stored(key) != nil {
+	if record := l.Record(key); record != nil && (l.Waiter(key) == nil || ledger.AreOtherMarks(record.Job.Mark, mark)) {
 		l.lookup(from, key, false)
 		return
 	}

@@ -27,7 +27,8 @@ func (l *leader) claimID(a *attempt, job *pb.Job) {
 		return
 	}
 	index, lacksIntent := ledger.IndexShard(a.key.Analyst, l.shards), l.intents.lacksIntent(a)
-	if a.needsIntent = lacksIntent && a.intent.IsOwnId; a.needsIntent {
+	if lacksIntent && a.intent.IsOwnId {
+		l.claimForGood(a, job.Listing(l.shards), index)
 		return
 	}
 	a.unclaimed = slices.Clone(a.intent.GetHomes())
@@ -123,7 +124,9 @@ func (l *leader) yield(a *attempt) {
 	l.resolveAttempt(a, false)
 	if job := pb.Decode[pb.Job](a.encoded); job.MayTakeOver(a.rival) {
 		job.MovedFrom = new(a.rival.Home)
-		l.start(&attempt{encoded: pb.Encode(job), submitter: a.submitter, given: a.given, intent: a.intent, cannotWait: a.cannotWait, after: a.after}, job)
+		encoded := pb.Encode(job)
+		job.Wholes = a.wholes
+		l.start(&attempt{encoded: encoded, submitter: a.submitter, given: a.given, intent: a.intent, cannotWait: a.cannotWait, after: a.after}, job)
 		return
 	}
 	rival := &pb.Listing{Analyst: a.key.Analyst, Id: a.key.ID, Digest: a.rival.Digest, Home: a.rival.Home, MovedAt: a.rival.MovedAt, MissedMillis: 1}

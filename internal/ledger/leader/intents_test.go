@@ -28,6 +28,7 @@ func (c *cluster) submitWith(job *pb.Job, intent *pb.Intent, want pb.Status) *pb
 
 func (c *cluster) intentFor(job *pb.Job, homes ...uint32) *pb.Intent {
 	c.t.Helper()
+	c.members[c.homeOf(job)].machine.leader.intents.failedAt = c.now
 	return &pb.Intent{IsOwnId: true, Homes: homes, Ticket: c.submitWith(job, &pb.Intent{IsOwnId: true}, pb.Status_STATUS_NEEDS_INTENT).Ticket}
 }
 
@@ -51,6 +52,27 @@ func TestAJobWaitsForTheHomeOfItsIDsOtherIntent(t *testing.T) {
 	c.wantBalance(60, 66, 0, 0)
 }
 
+func TestAnIDThatEveryShardHasKeptNeedsNoIntent(t *testing.T) {
+	c := newIntentCluster(t)
+	first, second := rivals()
+	c.lose = func(_ int, request *pb.Request) bool { return request.GetLearn() != nil }
+	c.submitWith(first, &pb.Intent{IsOwnId: true}, pb.Status_STATUS_OK)
+	c.members[2].restore()
+	c.cut(0, 1, 3)
+	c.submitWith(second, &pb.Intent{IsOwnId: true}, pb.Status_STATUS_CONFLICT)
+}
+
+func TestAJobTakesAnIntentIfAShardCannotKeepItsID(t *testing.T) {
+	for _, fault := range []testVault{{down: true}, {slow: true}} {
+		c, job := newIntentCluster(t), newJob("job", 0, 40, 10)
+		c.members[3].vault.down, c.members[3].vault.slow = fault.down, fault.slow
+		ticket := c.submitWith(job, &pb.Intent{IsOwnId: true}, pb.Status_STATUS_NEEDS_INTENT).Ticket
+		c.submitWith(job, &pb.Intent{IsOwnId: true, Ticket: ticket}, pb.Status_STATUS_OK)
+		c.run(time.Second)
+		c.wantBalance(0, 40, 0, 10)
+	}
+}
+
 func TestABoundIDNeedsAnIntentOnlyWithoutItsIndex(t *testing.T) {
 	c := newIntentCluster(t)
 	c.submitWith(newJob("listed", 0, 6, 10), &pb.Intent{}, pb.Status_STATUS_OK)
@@ -68,7 +90,9 @@ func TestATicketLapsesWithASettlingAndWithItsLeader(t *testing.T) {
 	for _, lapse := range []func(){func() { c.await(c.beginSettling(0)) }, c.members[0].restart} {
 		intent := c.intentFor(job)
 		lapse()
+		c.cut(3)
 		c.submitWith(job, intent, pb.Status_STATUS_NEEDS_INTENT)
+		c.members[3].restart()
 	}
 	c.wantBalance(0, 6, 0, 0)
 }

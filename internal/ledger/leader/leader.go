@@ -126,6 +126,7 @@ func (l *leader) turn(now time.Time) []byte {
 		l.tickLeases()
 		l.catchUpIndexes()
 		l.tickSettlements()
+		l.endLateClaims()
 		l.forwardCharges()
 		l.logCrowding()
 		l.tickPlans()
@@ -196,7 +197,7 @@ func (l *leader) handle(from caller, request *pb.Request) {
 	case *pb.Request_Watch:
 		l.watch(from, request.Watch.Key(), options.GetAccepts())
 	case *pb.Request_Cancel:
-		l.cancel(from, request.Cancel.Key(), options.Deserted)
+		l.cancel(from, request.Cancel.Key(), options.Mark, options.Deserted)
 	case *pb.Request_Stored:
 		l.noteStored(request.Stored)
 		l.confirmStored(from, request.Stored)

@@ -28,6 +28,8 @@ type Env interface {
 	// TokensEnd returns when the last of a user's tokens expires, as a time of day. It returns
 	// 0 if one never does, or this node's catalog is not at a version yet.
 	TokensEnd(user uint32, version uint64) (millis int64)
+	// IsBeingRevoked reports whether this node knows of a revocation of a user's tokens after a version, even one that the vault has yet to take.
+	IsBeingRevoked(user uint32, after uint64) bool
 	// Nodes lists the nodes that seem able to finish a job.
 	Nodes() []uint32
 	// Self names the node that this replica is on.

@@ -25,6 +25,8 @@ type round struct {
 	message  pb.Round
 	reserved []*attempt                            // one for each of message.Reserves
 	listed   []func(rival *pb.Listing, heard bool) // one for each of message.Listings
+	// kept has the claims that await the vault. They go beside the round, so that no other claim waits with them.
+	kept *round
 }
 
 type reservation struct {
@@ -53,17 +55,31 @@ func (rs *rounds) askShard(a *attempt, shard int) {
 
 // askToList claims an ID on a shard, and later calls done once.
 func (rs *rounds) askToList(shard int, listing *pb.Listing, done func(rival *pb.Listing, heard bool)) {
+	rs.roundFor(shard, true).list(listing, done)
+}
+
+// askToKeep is askToList for a claim that counts as heard only if no restore can undo it.
+func (rs *rounds) askToKeep(shard int, listing *pb.Listing, done func(rival *pb.Listing, heard bool)) {
 	r := rs.roundFor(shard, true)
+	if r.kept == nil {
+		r.kept = &round{message: pb.Round{AwaitsVault: true}}
+	}
+	r.kept.list(listing, done)
+}
+
+func (r *round) list(listing *pb.Listing, done func(rival *pb.Listing, heard bool)) {
 	r.message.Listings, r.listed = append(r.message.Listings, listing), append(r.listed, done)
 }
 
 // closeRound puts a shard's open round, if it has one, into the message that is about to leave.
 func (l *leader) closeRound(shard int) {
-	r := l.open[shard]
-	if r == nil {
-		return
+	for r := l.open[shard]; r != nil; r = r.kept {
+		l.sendRound(shard, r)
 	}
 	l.open[shard] = nil
+}
+
+func (l *leader) sendRound(shard int, r *round) {
 	request := &pb.Request{Kind: &pb.Request_Round{Round: &r.message}}
 	if len(r.reserved)+len(r.listed) == 0 {
 		l.tell(shard, request, true) // a shard that misses an outcome asks for it
@@ -101,7 +117,7 @@ func (l *leader) countVotes(shard int, r *round, reply *pb.Reply) {
 		if at := slices.Index(reply.GetConflicts(), uint32(i)); at >= 0 {
 			rival = reply.Listings[at]
 		}
-		done(rival, reply != nil)
+		done(rival, reply != nil && !reply.Unshipped)
 	}
 }
 

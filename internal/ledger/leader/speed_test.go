@@ -44,6 +44,7 @@ func (*hotEnv) MemoryBytes() int64                               { return 1 << 4
 func (*hotEnv) WaitingOnNode() int                               { return 0 }
 func (*hotEnv) EntryGap() time.Duration                          { return 0 }
 func (*hotEnv) Nodes() []uint32                                  { return nil }
+func (*hotEnv) IsBeingRevoked(uint32, uint64) bool               { return false }
 func (*hotEnv) TokensEnd(uint32, uint64) int64                   { return 0 }
 func (*hotEnv) Self() uint32                                     { return 1 }
 func (*hotEnv) Up(uint32) bool                                   { return true }

@@ -36,6 +36,7 @@ func (rc *recovery) vote(from caller, round *pb.Round) {
 		if !shipped {
 			rc.refuseUncovered(round, holding, reply)
 			rc.gate.spend.softenRefusals(round, reply)
+			reply.Unshipped = round.AwaitsVault
 		}
 		rc.mail.post(from, reply)
 	}
@@ -56,7 +57,7 @@ func (rc *recovery) vote(from caller, round *pb.Round) {
 		switch {
 		case len(holding) > 0:
 			rc.gate.voteAtGate(answer)
-		case onlyClaimsNewIDs(round, reply):
+		case !round.AwaitsVault && onlyClaimsNewIDs(round, reply):
 			rc.mail.post(from, reply)
 		default:
 			rc.gate.atGate(answer)

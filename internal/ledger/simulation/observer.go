@@ -49,6 +49,7 @@ func (*observer) MemoryBytes() int64                               { return 1 <<
 func (*observer) WaitingOnNode() int                               { return 0 }
 func (*observer) EntryGap() time.Duration                          { return 0 }
 func (*observer) Nodes() []uint32                                  { return nil }
+func (*observer) IsBeingRevoked(uint32, uint64) bool               { return false }
 func (*observer) TokensEnd(uint32, uint64) int64                   { return 0 }
 func (*observer) Self() uint32                                     { return 0 }
 func (*observer) Up(uint32) bool                                   { return false }

@@ -219,14 +219,12 @@ func (x *reuseIndex) reuse(record *pb.Record, readable *pb.JobKey) bool {
 	return true
 }
 
-// noteUnreadable marks the draw that a refused job would have reused, so that any leader lets the next one take its place.
+// noteUnreadable marks the draw that a refused job would have reused or excerpted, so that any leader lets the next one take its place.
 // Only a key's newest draw can keep a new one out.
-func (x *reuseIndex) noteUnreadable(job *pb.Job) {
-	unread := x.OriginalFor(job)
+func (x *reuseIndex) noteUnreadable(job *pb.Job, unread *pb.Original, fingerprints [][]byte) {
 	if unread == nil || job.Sampler < samplerOf070 {
 		return
 	}
-	fingerprints := append([][]byte{job.Fingerprint}, job.Whole.GetFingerprints()...)
 	for _, fingerprint := range fingerprints {
 		shared, own := x.originalKeys(job, fingerprint)
 		for _, key := range [][]byte{shared, own} {

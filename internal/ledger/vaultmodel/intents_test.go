@@ -22,6 +22,7 @@ const (
 	written
 	looked
 	claiming
+	keeping
 	deciding
 )
 
@@ -108,7 +109,13 @@ func (m intents) try(s intentsState, who int, change sideChange) {
 			own.phase, other.log.rivalClaim = deciding, true
 		}
 	})
-	change("hears nothing", now.phase == claiming, func(own, _ *side) {
+	change("claims for good", mayStart && !m.moves && !s.sides[1-who].log.job, func(own, other *side) {
+		own.phase, own.tries, other.log.rivalClaim = keeping, own.tries+1, true
+	})
+	change("hears that its claim is kept", now.phase == keeping && (s.sides[1-who].shipped.rivalClaim || m.bug == "a logged claim will do"), func(own, _ *side) {
+		own.phase = deciding
+	})
+	change("hears nothing", now.phase == claiming || now.phase == keeping, func(own, _ *side) {
 		if own.phase = unsent; m.bug == "a silent home is passed over" {
 			own.phase = deciding
 		}
@@ -215,7 +222,7 @@ func TestPlantedMistakesInIntentsAreCaught(t *testing.T) {
 	} {
 		check(t, bug, shared, intents{tries: 1, bug: bug})
 	}
-	for _, bug := range []string{"a logged ID counts as kept", "a new leader keeps the ticket", "any leader settles"} {
+	for _, bug := range []string{"a logged ID counts as kept", "a new leader keeps the ticket", "any leader settles", "a logged claim will do"} {
 		check(t, bug, shared, intents{tries: 1, faults: 1, restores: true, bug: bug})
 	}
 	check(t, "tickets share a file", shared, intents{tries: 2, bug: "tickets share a file"})

@@ -55,7 +55,7 @@ func (s *Service) Receipt(ctx context.Context, user *catalog.User, id string, ho
 // Cancel ends a waiting job, or binds an ID whose job has not arrived. A job that has ended
 // already is reported as it is.
 func (s *Service) Cancel(ctx context.Context, user *catalog.User, id string) (Outcome, error) {
-	return s.report(ctx, user, id, time.Now(), s.cancel)
+	return s.CancelMarked(ctx, user, id, 0)
 }
 
 // Desert is Cancel for a job whose last database connection has left.
@@ -63,28 +63,21 @@ func (s *Service) Desert(ctx context.Context, user *catalog.User, id string) (Ou
 	return s.report(ctx, user, id, time.Now(), s.Ledger.Desert)
 }
 
-// CancelMarked is Cancel, but leaves alone a job that was sent with another mark. A job with no mark may have lost it in an upgrade.
+// CancelMarked is Cancel, but leaves alone a job that was sent with another mark.
 func (s *Service) CancelMarked(ctx context.Context, user *catalog.User, id string, mark uint32) (Outcome, error) {
-	if mark == 0 {
-		return s.Cancel(ctx, user, id)
-	}
 	return s.report(ctx, user, id, time.Now(), func(ctx context.Context, user *catalog.User, id string) (*client.Job, error) {
-		stored, err := s.Ledger.Find(ctx, user, id)
-		if errors.Is(err, client.ErrUnknownJob) || err == nil && (stored.Mark == 0 || stored.Mark == mark) {
-			return s.cancel(ctx, user, id)
-		}
-		return stored, err
+		return s.cancel(ctx, user, id, mark)
 	})
 }
 
 // cancel counts what every shard keeps of an ID that had no job.
-func (s *Service) cancel(ctx context.Context, user *catalog.User, id string) (*client.Job, error) {
+func (s *Service) cancel(ctx context.Context, user *catalog.User, id string, mark uint32) (*client.Job, error) {
 	if spent := s.Admission.MayStore(ctx); spent != nil {
 		if _, err := s.Ledger.Find(ctx, user, id); errors.Is(err, client.ErrUnknownJob) {
 			return nil, spent
 		}
 	}
-	stored, err := s.Ledger.Cancel(ctx, user, id)
+	stored, err := s.Ledger.CancelMarked(ctx, user, id, mark)
 	if err == nil && stored.Unsent {
 		s.Admission.Stored(ctx, s.Ledger.Shards()*(recordBytes+len(id)))
 	}

@@ -369,6 +369,8 @@ type Request struct {
 	Accepts *uint64 `protobuf:"varint,161,opt,name=accepts,proto3,oneof" json:"accepts,omitempty"`
 	// Of a cancellation: as in Obstacle.
 	Deserted bool `protobuf:"varint,162,opt,name=deserted,proto3" json:"deserted,omitempty"`
+	// Of a cancellation: as in Job. A job with another mark is left alone.
+	Mark uint32 `protobuf:"varint,177,opt,name=mark,proto3" json:"mark,omitempty"`
 	// Of a check: the draw's dataset. A leader of release 0.5.0 names none.
 	Dataset uint32 `protobuf:"varint,163,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	// Of a submission, if its node can write intents.
@@ -489,6 +491,13 @@ func (x *Request) GetDeserted() bool {
 		return x.Deserted
 	}
 	return false
+}
+
+func (x *Request) GetMark() uint32 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
 }
 
 func (x *Request) GetDataset() uint32 {
@@ -1270,8 +1279,10 @@ type Round struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Reserves []*Reserve             `protobuf:"bytes,1,rep,name=reserves,proto3" json:"reserves,omitempty"`
 	// IDs to claim, in their analysts' index or in its place.
-	Listings      []*Listing `protobuf:"bytes,2,rep,name=listings,proto3" json:"listings,omitempty"`
-	Resolves      []*Resolve `protobuf:"bytes,3,rep,name=resolves,proto3" json:"resolves,omitempty"`
+	Listings []*Listing `protobuf:"bytes,2,rep,name=listings,proto3" json:"listings,omitempty"`
+	Resolves []*Resolve `protobuf:"bytes,3,rep,name=resolves,proto3" json:"resolves,omitempty"`
+	// The reply is to wait for the vault, even if it says only that the IDs were free.
+	AwaitsVault   bool `protobuf:"varint,175,opt,name=awaits_vault,json=awaitsVault,proto3" json:"awaits_vault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1325,6 +1336,13 @@ func (x *Round) GetResolves() []*Resolve {
 		return x.Resolves
 	}
 	return nil
+}
+
+func (x *Round) GetAwaitsVault() bool {
+	if x != nil {
+		return x.AwaitsVault
+	}
+	return false
 }
 
 // Refusal is a shard's no to one Reserve of a round. It holds all the others.
@@ -2410,7 +2428,7 @@ type Reply struct {
 	// To a round with listings: the indexes that may lack some of this shard's jobs.
 	Lacking []uint32 `protobuf:"varint,24,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
 	Ticket  uint64   `protobuf:"fixed64,175,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	// To a learn: the vault lacks the entry, so a restore could forget those IDs.
+	// To a learn, or a round that awaits the vault: the vault lacks the entry, so a restore could forget those IDs.
 	Unshipped bool `protobuf:"varint,176,opt,name=unshipped,proto3" json:"unshipped,omitempty"`
 	// See Read.reuse. It has only the stored answer's key, if there is one.
 	Reusable *Draw `protobuf:"bytes,30,opt,name=reusable,proto3" json:"reusable,omitempty"`
@@ -3183,7 +3201,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\fR\brequests\x12.\n" +
 	"\areplies\x18\x03 \x03(\v2\x14.ration.ledger.ReplyR\arepliesB\b\n" +
-	"\x06_shard\"\xfb\r\n" +
+	"\x06_shard\"\x90\x0e\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06bearer\x18\x13 \x01(\v2\x15.ration.ledger.BearerR\x06bearer\x12\x1f\n" +
@@ -3192,7 +3210,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x05cells\x18\x83\x01 \x01(\rR\x05cells\x12.\n" +
 	"\x06wholes\x18\xa0\x01 \x01(\v2\x15.ration.ledger.SearchR\x06wholes\x12\x1e\n" +
 	"\aaccepts\x18\xa1\x01 \x01(\x04H\x01R\aaccepts\x88\x01\x01\x12\x1b\n" +
-	"\bdeserted\x18\xa2\x01 \x01(\bR\bdeserted\x12\x19\n" +
+	"\bdeserted\x18\xa2\x01 \x01(\bR\bdeserted\x12\x13\n" +
+	"\x04mark\x18\xb1\x01 \x01(\rR\x04mark\x12\x19\n" +
 	"\adataset\x18\xa3\x01 \x01(\rR\adataset\x12.\n" +
 	"\x06intent\x18\xaf\x01 \x01(\v2\x15.ration.ledger.IntentR\x06intent\x12\x18\n" +
 	"\x06submit\x18\x02 \x01(\fH\x00R\x06submit\x12)\n" +
@@ -3247,11 +3266,12 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\aanalyst\x18\x01 \x01(\rR\aanalyst\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12.\n" +
-	"\awaiting\x18\x04 \x01(\v2\x14.ration.ledger.ClaimR\awaiting\"\xa3\x01\n" +
+	"\awaiting\x18\x04 \x01(\v2\x14.ration.ledger.ClaimR\awaiting\"\xc7\x01\n" +
 	"\x05Round\x122\n" +
 	"\breserves\x18\x01 \x03(\v2\x16.ration.ledger.ReserveR\breserves\x122\n" +
 	"\blistings\x18\x02 \x03(\v2\x16.ration.ledger.ListingR\blistings\x122\n" +
-	"\bresolves\x18\x03 \x03(\v2\x16.ration.ledger.ResolveR\bresolves\"m\n" +
+	"\bresolves\x18\x03 \x03(\v2\x16.ration.ledger.ResolveR\bresolves\x12\"\n" +
+	"\fawaits_vault\x18\xaf\x01 \x01(\bR\vawaitsVault\"m\n" +
 	"\aRefusal\x12\x18\n" +
 	"\areserve\x18\x01 \x01(\rR\areserve\x120\n" +
 	"\averdict\x18\x02 \x01(\v2\x16.ration.budget.VerdictR\averdict\x12\x16\n" +

@@ -203,6 +203,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Mark != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Mark))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Intent != nil {
 		size, err := m.Intent.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1263,6 +1270,18 @@ func (m *Round) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AwaitsVault {
+		i--
+		if m.AwaitsVault {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xf8
 	}
 	if len(m.Resolves) > 0 {
 		for iNdEx := len(m.Resolves) - 1; iNdEx >= 0; iNdEx-- {
@@ -3308,6 +3327,9 @@ func (m *Request) SizeVT() (n int) {
 		l = m.Intent.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Mark != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Mark))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3825,6 +3847,9 @@ func (m *Round) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AwaitsVault {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6285,6 +6310,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Request_SettleIds{SettleIds: v}
+		case 177:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+			}
+			m.Mark = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Mark |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 230:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListRefunds", wireType)
@@ -6995,6 +7039,26 @@ func (m *Round) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 175:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsVault", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsVault = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
