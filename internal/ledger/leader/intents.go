@@ -15,7 +15,7 @@ import (
 
 const (
 	// mostShardsToClaim is where an intent becomes cheaper than a claim on every shard.
-	mostShardsToClaim = 100
+	mostShardsToClaim = 8
 	// Those claims get claimPatience, beside three calls to the vault. Once they have failed, jobs take intents for claimPause.
 	claimPatience, claimPause = 500 * time.Millisecond, 5 * time.Second
 	// longestSettling is when a home gives up a request to settle, as its caller has by then.
