@@ -64,6 +64,7 @@ before the work on 0.4.0 or after its release. Bugs with one cause share a note.
 - [A job has one meaning, fixed once](one-meaning.md)
 - [Why two sides of a partition can both use an ID](one-id-two-sides.md)
 - [A job ID names one request on both sides of a partition](intents.md)
+- [Why a question keeps three names](one-identity.md)
 - [Who gets a free answer, and how that is recorded](free-answers.md)
 - [Working an answer out from a paid one](excerpts.md)
 - [The testers' leads about answers](leads-about-answers.md), and [about free ones](leads-shared.md)

@@ -61,4 +61,12 @@ With 600 connections waiting on three nodes, all had their answers 0.3 s after a
 
 A search finds only what is applied, so a waiting job also missed a whole answer that was proposed just ahead of it. The leader now notes such proposals by fingerprint, and puts off the job's own until that one is applied. It does so for five seconds at most, or a stream of them could keep the job waiting.
 
-**What is left.** Two new jobs that race both pay, even if one's answer holds the other's.
+[A new job does the same](bugs/racing-job-pays-for-an-excerpt.md), but only once.
+
+## Three charges that stay
+
+| The charge | Why no fix is sound |
+|---|---|
+| A connection closes between its last poll and the charge's entry. | The two happen on different machines, so some moment lies between them. The job keeps its ID, so the same query gets that answer free. |
+| A job whose rows are lost keeps its spend. | A node may have sent the answer before it was stored, and died. The ledger then looks the same as if none had, and a refund would let the day be spent twice. |
+| A waiting job outlives the provider's token that sent it. | Such a token lasts minutes and a job may wait a day, so nearly every queued job of these users would be cancelled. Its user signs on again and gets the answer. Revoking the user does cancel it. |

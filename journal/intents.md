@@ -15,12 +15,13 @@ The proofs that the first can't be mended assume that nothing crosses the cut. B
 
 ## The rules
 
-These hold once every node has release 7, in a cluster of several shards. Rules 1 to 3 need a vault.
+These hold once every node has release 7, in a cluster of several shards. Rules 0 to 3 need a vault.
 
-1. **Write, then look.** A home turns back a new job with a self-chosen ID, and gives its node a *ticket*. The node writes an *intent* to the vault: a new file, whose name has a hash of the ID, and the home. It then lists that ID's intents, and sends the job again with the ticket and the homes that it found.
+0. **If every other shard has shipped a new job's claim, the job needs nothing more.** A home tries that first for a self-chosen ID, if there are at most eight shards and all are in reach. It gives up after half a second and three calls to the vault.
+1. **Otherwise write, then look.** The home turns the job back, and gives its node a *ticket*. The node writes an *intent* to the vault: a file whose name has the analyst, a keyed hash of the ID, the home and the ticket. It then lists that ID's intents, and sends the job again with the ticket and the homes that it found.
 2. **Each home that was found must log the job's claim,** before the job is logged. One that has another job under the ID refuses, which gives 409. One that is silent gives 503. If the vault does not answer, every shard counts as found, unless there is an allowance.
 3. **Any job that goes ahead without its index writes an intent too.** A list that can't hear from some home adds the jobs of that home's intents.
-4. **A home *settles* on request.** It first draws a new ticket, and takes no older one from then on. It lets its running attempts end, and then waits until every other shard has *kept* the IDs of all its jobs. A shard has kept an ID once its vault has the entry, or with no vault once it is logged. A new leader also draws a new ticket.
+4. **A home *settles* on request.** It first draws a new ticket, and takes no older one from then on. It lets its running attempts end, and then waits until every other shard has *kept* the IDs of all its jobs. A shard has kept an ID once its vault has the entry, or with no vault once it is logged. It replies only after a new entry of its own is committed and shipped, which a deposed leader or a fenced group can't do. A new leader also draws a new ticket.
 5. **Intents are swept.** The catalog's leader lists them, has every home settle, and deletes those that it listed.
 6. **An update of a lookup is settled too.** Once every home has logged it and then settled, the catalog records that. From then on no job asks the homes that its request had before the update.
 
@@ -28,13 +29,14 @@ A [bound ID](../docs/api.md#binding-an-id-to-its-request) needs no intent, becau
 
 ## The argument
 
-Let jobs A and B have one ID, and the homes P and Q. Suppose that both are logged, and that neither entry is lost. Each was logged by a try that wrote an intent, and then listed. Let A's write end first. Then B's listing began after it.
+Let jobs A and B have one ID, and the homes P and Q. Suppose that both are logged, and that neither entry is lost.
+If A went by rule 0, Q's log has A's claim for good. Q would have refused that after B, and B after that. So each was logged by a try that wrote an intent, and then listed. Let A's write end first. Then B's listing began after it.
 
-- **A's intent was still there.** The vault shows a finished write to every later listing. With three stores, the write reached two and the listing read two. So B found P, and P logged B's claim before B was logged. If A was in P's log by then, P refused. Otherwise A's entry came after the claim, and was refused when it was applied.
+- **A's intent was still there.** The vault shows a finished write to every later listing. With three stores, the write reached two and the listing read two, and neither counts a store that is empty or lost. Over NFS it takes the mount options that the records need too. So B found P, and P logged B's claim before B was logged. If A was in P's log by then, P refused. Otherwise A's entry came after the claim, and was refused when it was applied.
 - **P lost that claim in a restore.** Then P has a new leader, which refuses A's ticket. A must write again, and that write ends after B's. So this is the same case with A and B exchanged.
 - **A's intent had been swept.** Its ticket was given before the intent was written, and so before the sweep listed it, and so before P settled. So A's attempt began before P settled, or not at all. Hence P logged A before it replied, and Q had kept A's ID before the intent was deleted. That was before B's listing, so B's entry came later in Q's log, and was refused.
 
-Each try writes a file of its own, so a sweep never deletes an intent whose ticket is still good. A late write, or a deleted file that one store shows again, only makes a job ask one more home.
+Each ticket has a file of its own, so a sweep never deletes an intent whose ticket is still good. A late write, or a deleted file that one store shows again, only makes a job ask one more home.
 
 A job that reached no vault has had its claim logged by every shard, the other job's home among them. That alone orders the two.
 
@@ -46,12 +48,21 @@ A job that reached no vault has had its claim logged by every shard, the other j
 
 `internal/ledger/vaultmodel/intents_test.go` searches every order of these steps, with restores and new leaders. Leaving out any one of them is caught.
 
+## What it costs
+
+COSTS
+
+A listing reads one ID's folder, however many intents there are. A retry writes none, and repeats of a try share a file, so there is about one for each job that is logged. While a shard is down they pile up, and three stores' catch-ups copy them like any file.
+A job with a bound ID pays one write to the vault while its index is down. A shard's failure can delay any job with a self-chosen ID by rule 0's half second. An update of a dataset with lookups takes up to half a second longer, and adds an entry to the catalog.
+
 ## What is left
 
 - **With no vault,** the proof of the two sides stands, and so does the gap in the list.
 - **In an outage of the vault, with an allowance,** a job goes ahead with no intent, as the allowance promises. The two sides are then as in the proof.
 - **In an outage with no allowance,** a job is queued on its claims alone. If another shard is then restored without its claim, and is cut off from the job's home and its index before either has told it again, it can take the ID.
-- **IDs from before the upgrade or the vault** have no intents. They are safe once their home has told the other shards, which takes under a second while those are in touch. The same holds for intents that a rebuilt vault has lost.
+- **IDs from before the upgrade or the vault** have no intents. They are safe once their home has told the other shards, which takes under a second while those are in touch. The same holds for intents that a rebuilt vault has lost, and for the last ones of a first store that fails while the vault grows to three.
+- **A list** reads up to 256 intents, so it still warns that it may be incomplete.
+- **An update that a shard's outage has kept from settling** leaves its jobs asking their earlier homes, until five seconds after that outage.
 - **A request whose days follow the clock, a load or a changed view** still asks every home that it could have had. No shard turns its earlier meanings away, so nothing can be settled.
 
 ## Options that lost
@@ -60,7 +71,9 @@ A job that reached no vault has had its claim logged by every shard, the other j
 |---|---|
 | A register for each ID, won by a swap | On three stores a register is Paxos. Each catch-up visits every register, growth converts each while jobs are paused, and none can be deleted. A year can bring 11 million. |
 | One register for each analyst | All nodes would contend for it, at one swap a round trip. |
-| Claim on every shard, and use the vault only if one is silent | Each job would wait for the slowest of 40 shards, and for each one's write to the vault, or a restore would lose the claim. |
+| An intent for every self-chosen ID (built first) | Nothing batches intents, so with four shards it left 38% of the peak on a folder and 29% on MinIO. |
+| Rule 0 with any number of shards | With 12 shards a lone job took 29 ms against an intent's 15, and with 40 it took 43 against 20. The peaks were 654 jobs a second against 527, and 346 against 327. |
+| An outage's job writes into each silent home's record | Other jobs would pay nothing. But that home would have to void a charge that it has committed. It was not built. |
 | Read the silent home's log in the vault | It is gigabytes, and the job that came first has no reason to look. |
 | Give 409 on finding another intent | The other try may never become a job, and an earlier copy of this request may yet be charged. |
 | Intents for jobs that read a lookup | Generated IDs would get slower, and an earlier job with no intent would pay again. |

@@ -16,7 +16,7 @@ Testers made a retry pay twice, read a hidden dataset, and got answers from repl
 5. **A stored job is judged as it was meant.** Its record keeps its revision even if it was free. Access to its answer, and the range that a retry leaves open, are worked out under that revision.
 6. **One fingerprint.** Reuse, a free answer for a waiting job and PostgreSQL's series all compare `resolved.fingerprint`, within one dataset.
 7. **Earlier homes are ruled out.** A job that reads a lookup of an updated dataset first asks the other shards of its range for its ID, or all shards if it left its range open. If one is silent, or lacks the update,
-   the node plans the request under each earlier revision. It waits for that shard only if that was ever the request's home.
+   the node plans the request under each earlier revision. It waits for that shard only if that was ever the request's home. All of this ends once [the update is settled](intents.md).
 
 ## The argument
 
@@ -47,6 +47,6 @@ A query of lookups alone, and the refusal of an unknown column, reach no home. S
 - A record of an uncharged job is about 18 bytes longer.
 - Rules 3 to 5 start once every node runs 0.5.0. A free job of 0.4.0 is taken to have the revision that was the newest when it ended.
 - If a try claimed its ID but was never logged, as when its leader died, and an update then moves its home, the retry [needs every shard](bugs/claim-without-a-job-bars-its-retry.md).
-- A job that reads a lookup of an updated dataset costs each other shard of its range one read. That was not measured.
-- A job whose home a lookup has moved gets 503 while an earlier home has no majority, even under a new ID. Past 64 updates of its lookups, any shard of its range counts as one.
+- Until then, a job that reads a lookup of an updated dataset costs each other shard of its range one read. That was not measured.
+- Until the update is settled, a job whose home a lookup has moved gets 503 while an earlier home has no majority, even under a new ID. Past 64 updates of its lookups, any shard of its range counts as one.
 - Rule 7 looks only at the job's own dataset. If another dataset takes over a table's name, and gives the same text other days, the two count as different requests under one ID.

@@ -10,8 +10,8 @@
 
 **Another option** was for each new leader to file the first repeat of every question. That needs no format, but a coarse repeat would then displace a good answer that is not lost. It was not built.
 
-**What is left.** A refused excerpt marks nothing, so a lost whole answer that only excerpts have met still depends on the leader's memory.
+A job that is refused for want of a whole answer marks that one in the same way.
 
 **Cost.** Up to four small writes for such a refusal, and nothing for a charge.
 
-**Test.** `TestANewLeaderKnowsThatAnAnswerIsToBeReplaced` in `internal/ledger/leader`.
+**Tests.** `TestANewLeaderKnowsThatAnAnswerIsToBeReplaced` and `TestANewLeaderKnowsThatAWholeAnswerIsToBeReplaced` in `internal/ledger/leader`.

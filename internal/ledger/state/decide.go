@@ -86,9 +86,9 @@ func (s *Shard) decide(decide *pb.Decide) Result {
 		return Result{Charged: s.pin(record, decide, onBase)}
 	case record.Obstacle.Verdict.Final():
 		if decide.Unreadable {
-			s.noteUnreadable(job, s.OriginalFor(job), append([][]byte{job.Fingerprint}, job.Whole.GetFingerprints()...))
+			s.noteUnreadable(job)
 		} else if record.Obstacle.Unchecked {
-			s.noteUnreadable(job, s.WholeFor(job), job.Wholes.GetFingerprints())
+			s.markUnreadable(job, s.WholeFor(job), job.Wholes.GetFingerprints())
 		}
 		return Result{Record: s.finish(record, pb.State_STATE_REFUSED)}
 	case arrives:

@@ -219,9 +219,13 @@ func (x *reuseIndex) reuse(record *pb.Record, readable *pb.JobKey) bool {
 	return true
 }
 
-// noteUnreadable marks the draw that a refused job would have reused or excerpted, so that any leader lets the next one take its place.
-// Only a key's newest draw can keep a new one out.
-func (x *reuseIndex) noteUnreadable(job *pb.Job, unread *pb.Original, fingerprints [][]byte) {
+// noteUnreadable marks the draw that a refused job would have reused.
+func (x *reuseIndex) noteUnreadable(job *pb.Job) {
+	x.markUnreadable(job, x.OriginalFor(job), append([][]byte{job.Fingerprint}, job.Whole.GetFingerprints()...))
+}
+
+// markUnreadable makes any leader let the next draw take the place of one, which may be nil. Only a key's newest draw can keep a new one out.
+func (x *reuseIndex) markUnreadable(job *pb.Job, unread *pb.Original, fingerprints [][]byte) {
 	if unread == nil || job.Sampler < samplerOf070 {
 		return
 	}

@@ -1,0 +1,11 @@
+# A revoked user's waiting jobs were charged in an outage of the vault
+
+**Found by** reading. The manual stated it as a limit.
+
+**How it showed.** A revocation waits for the vault, and meanwhile the nodes refuse the tokens. Jobs that were queued already were still charged, from an allowance or as soon as the vault was back. Nobody could fetch their answers.
+
+**Cause.** A shard heard of a revocation only from the catalog's shipped history.
+
+**Fix.** A waiting job's check asks its node whether the user's tokens are barred, or revoked in a catalog that the shard has yet to log. If so the job stays out of the passes, until the revocation cancels it. A leader whose node can't reach the catalog still knows nothing.
+
+**Tests.** `TestAWaitingJobPaysNothingWhileItsRevocationWaitsForTheVault` in `internal/ledger/leader`.
