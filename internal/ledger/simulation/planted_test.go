@@ -100,6 +100,7 @@ var plantedBugs = map[string][]patch{
 		{"ledger/state/decide.go", "case s.HasLostAccess(job.Claim, job.RevokedAt):", "case false:"},
 	},
 	"a revoked token spends after waiting": {
+		{"ledger/leader/check.go", "c.env.IsBeingRevoked(a.key.Analyst, c.job.RevokedAt)", "false"},
 		{"ledger/leader/expiry.go", "s.HasLostAccess(waiter.Claim, waiter.RevokedAt)", "false"},
 		{"ledger/state/decide.go", " || s.HasLostAccess(job.Claim, record.Job.RevokedAt)", ""},
 		{"ledger/state/decide.go", "case s.HasLostAccess(job.Claim, job.RevokedAt):",
