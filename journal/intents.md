@@ -47,10 +47,21 @@ A job that reached no vault has had its claim logged by every shard, the other j
 **Why "kept" needs the vault.** In an outage a shard acknowledges IDs that a restore would take from it. It now says so, and the home tells it again until an acknowledgement is shipped. An index learns from these messages like any other shard, so one that was rolled back to the vault's head gets its claims again.
 
 `internal/ledger/vaultmodel/intents_test.go` searches every order of these steps, with restores and new leaders. Leaving out any one of them is caught.
+The simulation runs the real code, with sweeps, and lets no two jobs share an ID that had the vault. But it seldom gets so far: with rule 2 left out, eight minutes of seeds found nothing.
 
 ## What it costs
 
-COSTS
+One shard, the default, pays nothing, and nor does a cluster with no vault. With several shards and a vault, a new job with a self-chosen ID is slower than one with a bound ID. Before, the two were alike.
+
+| Shards and vault | Rule | A lone job, in ms: bound; self-chosen | Jobs a second with 96 clients: bound; self-chosen |
+|---|---|---|---|
+| 4, a folder | 0 | 6 to 10; 12 to 27 | 1,561 to 3,326; 1,327 to 2,398 |
+| 12, a folder | 1 | 10; 15 | 1,504; 527 |
+| 12, MinIO | 1 | 32; 46 | 785; 325 |
+| 40, a folder | 1 | 11 to 14; 17 to 20 | 1,168; 327 |
+
+These are counts of one week on three nodes, which shared four cores with the store and with other work, in one to three runs of 5 s. So only the ratios mean much. Two more runs with 40 shards, while the whole machine stalled, gave 553 and 112 against 70 and 56.
+Bound IDs did as before, as far as that noise shows. A sweep deleted 8,080 intents within 11 s of the load's end.
 
 A listing reads one ID's folder, however many intents there are. A retry writes none, and repeats of a try share a file, so there is about one for each job that is logged. While a shard is down they pile up, and three stores' catch-ups copy them like any file.
 A job with a bound ID pays one write to the vault while its index is down. A shard's failure can delay any job with a self-chosen ID by rule 0's half second. An update of a dataset with lookups takes up to half a second longer, and adds an entry to the catalog.
