@@ -115,7 +115,7 @@ func (l *leader) askForIntent(a *attempt) {
 		l.env.Random(random[:])
 		l.intents.ticket = binary.LittleEndian.Uint64(random[:])
 	}
-	l.mail.post(*a.submitter, &pb.Reply{Status: pb.Status_STATUS_NEEDS_INTENT, Ticket: l.intents.ticket})
+	l.post(*a.submitter, &pb.Reply{Status: pb.Status_STATUS_NEEDS_INTENT, Ticket: l.intents.ticket})
 }
 
 // settleIDs replies once every shard has kept the ID of each job that this home can ever log under an earlier ticket,
