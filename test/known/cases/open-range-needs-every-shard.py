@@ -1,7 +1,8 @@
 """A new job gets 503 while a shard is away that has none of its days, because its range is left open.
 
-Promise 5. The job reads from a day up to the newest load, which are all shard 0's. Only shard 1 could say that it
-is no retry from before some load, and paying once comes first (journal/intents.md). The control gives the range.
+Promise 5. The job reads from a day up to the newest load, which are all shard 0's. Only shard 1 could say
+that it is no retry from before some load, and paying once comes first (journal/intents.md). The control
+gives the range.
 """
 
 from lab import CONTROL, Cluster, verdict

@@ -2,7 +2,8 @@
 
 Six of seven nodes hold two shards. Shard 0 has ann's index. She sends an ID for a day of shard 0 while all
 nodes of shard 1 are down. Then those of shard 0 are killed, the others start, and she sends the ID for a
-day of shard 1. No message can pass, but a new ID must still run there. The control lets the two be up together.
+day of shard 1. No message can pass, but a new ID must still run there. The control lets the two be up
+together.
 """
 
 from lab import CONTROL, TMP, Cluster, verdict

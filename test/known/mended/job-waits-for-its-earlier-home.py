@@ -1,7 +1,7 @@
 """A new job got 503 while a shard was away that has none of its days, because a lookup once led there.
 
-Promise 5. The job's day comes from a lookup, and an update has moved it from shard 0 to shard 1. The retry of a
-job from before the update must still not pay again. In the control, the lookup never led to shard 0.
+Promise 5. The job's day comes from a lookup, and an update has moved it from shard 0 to shard 1. The retry
+of a job from before the update must still not pay again. In the control, the lookup never led to shard 0.
 """
 
 from typing import Any
