@@ -33,10 +33,11 @@ Let R be a record with a summary, which has no commit of attempt A.
 6. **Nobody sees the log change.** The voided charge and all after it are beyond the head. No receipt quotes them, since none has an answer, and no export has them. So the audit needs no new record, and both verifiers stay as they are.
 7. **The book is as if the charge had been a hold, and refunded.** That is exact unless a load has since folded the counters of its slice, or the days have paid a fee on their spend.
    So a leader logs no load that folds while a sliced charge across shards is unshipped, and takes no new one meanwhile. A fee is paid only by a closed dataset whose shards have shipped all.
-   Two things stay, and neither is spend of a day: what a project's charge has unlocked, and a slice in its analyst's own account, which may have been folded.
+   What a project's charge has unlocked stays so. The slice also leaves its analyst's own account, unless that has since been folded for its size.
 8. **After a lost record** the vetoes are gone. A holder that has acted on one has logged or proposed its refund, and reports that. Any other will read only the new vault. So rule 6 logs every veto that had an effect.
 
 **If the vault itself goes back,** a veto can hit a charge whose answer is out. The home then usually finds an older record than it has noted, and heeds nothing. If it heeds a veto of a job whose answer is stored, it keeps the charge and makes the other shards count it, as after [a rollback](salvage-with-a-vault.md).
+It can also lose a veto. So a leader that has written no record for 10 seconds makes rule 6's inquiry about its charges of that age, and goes on without any shard that is down. That is a second line of defence, and no proof.
 A holder consults the vault only while its own record there is current. That leaves a holder that lives in a copy of the vault, which the promises already exclude.
 
 | Case | Why nothing more is needed |
@@ -83,4 +84,6 @@ After a lost record, a home that had unshipped charges waits for those jobs' oth
 
 - A summary has 16 pages of 1,024 attempts, and each term starts a page. A holder that was away while its home decided more, or was restored, keeps its hold until the home is back.
 - In an outage a list of jobs can show an unshipped charge as answered, and a job can be refused for the budget that it took. A veto undoes neither, and neither costs anything.
+- After a lost record, a home waits for a shard that is down. That shard may have vetoed the charge and spent the budget again, or taken its commit and seen it answered. The home can't tell, so it can neither ship nor void it.
+- A fold of an analyst's own account is inferred from their count of ranges. If one came after the charge, and refunded holds hide that, the account is too low by at most that slice.
 - A home that replies and can't ship says "unknown", and is not vetoed, or no job could outlast a slow vault. It [ships through another node](bugs/one-shards-outage-keeps-holds.md).

@@ -228,8 +228,9 @@ func (b *Book) Drop(claim Claim) { b.moveWhole(claim, movement{used: -1, isWritt
 
 // A movement says how many times a claim is added to what is in use, and to the part of that which is spent.
 type movement struct {
-	used, spent  privacy.Rho
-	isWrittenOff bool // see Drop
+	used, spent       privacy.Rho
+	isWrittenOff      bool // see Drop
+	sparesOwnCounters bool // see Void
 }
 
 func (b *Book) move(claim Claim, how movement) {

@@ -145,7 +145,7 @@ func (b *Book) moveSliced(claim Claim, how movement) {
 	})
 	b.addSavings(claim.Days, max(0, how.used)*claim.Sliced.Cost)
 	b.count(tallySpent, claim, how.spent, func(days day.Range, rise privacy.Rho) { b.add(days, 0, -rise) })
-	if how.spent < 0 { // see Void
+	if how.sparesOwnCounters {
 		return
 	}
 	b.count(tally(claim.Analyst), claim, how.used, func(days day.Range, rise privacy.Rho) {
@@ -256,7 +256,7 @@ func (c *counters) endSlicedHold(claim Claim) {
 func (b *Book) boundOwnCounters(claim Claim, how movement) {
 	own := b.ensureAccounts(claim.Analyst)
 	if how.used > 0 {
-		own.ranges += uint32(len(claim.Sliced.Slice.Ranges()))
+		own.ranges += claim.ranges()
 	}
 	if own.ranges >= mostOwnRanges && b.heldBy(claim.Analyst) == 0 {
 		b.clearCounters(slicing.AllDays, func(key counterKey) bool { return key.tally == tally(claim.Analyst) })

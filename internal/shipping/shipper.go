@@ -199,6 +199,7 @@ type leader struct {
 	calling   bool // the record is being read or swapped
 	calledAt  time.Time
 	swappedAt time.Time     // when the last swap began
+	landedAt  time.Time     // when the last one began that succeeded
 	lastCall  time.Duration // how long the last call on the record took that succeeded
 	unchecked bool          // the first reading has neither ended nor taken too long
 	fence     string        // why the group is fenced; only a record that the leader may replace ends that
@@ -362,7 +363,7 @@ func (l *leader) swapIfChanged() bool {
 			l.noteFailure()
 			return
 		}
-		l.known, l.fault = &landed, ""
+		l.known, l.fault, l.landedAt = &landed, "", l.swappedAt
 		l.noteSuccess()
 		l.tellShipped(landed.Record, extent)
 	})

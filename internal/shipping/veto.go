@@ -3,6 +3,7 @@ package shipping
 import (
 	"bytes"
 	"iter"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -13,12 +14,27 @@ import (
 type Vetoer interface {
 	// Summary returns that of a record whose head is the last applied entry, given its ceilings. With nil, nobody may veto.
 	Summary(ceilings []byte) []byte
-	// HasHeeded reports whether the applied entries have heeded a record's vetoes, or all that a lost record may have had.
+	// HasHeeded reports whether the applied entries have heeded a record's vetoes, and any that it may have lost.
 	// If not, the machine sets about that. It may read entries, which are all that are not known to be shipped, at any later turn.
-	HasHeeded(vetoes []byte, isLost bool, entries iter.Seq[[]byte]) bool
+	HasHeeded(vetoes []byte, trust Trust, entries iter.Seq[[]byte]) bool
 	// Doubts returns the consultations of other groups' records that are to begin now.
 	Doubts(own Group) []Doubt
 }
+
+// Trust says whether a record may lack vetoes that have had an effect.
+type Trust int
+
+const (
+	// Fresh is for a record that its leader has lately written.
+	Fresh Trust = iota
+	// Stale is for one that could have been vetoed meanwhile. It has all vetoes, unless the vault has gone back.
+	Stale
+	// Lost is for one that an operator has asked to be written afresh.
+	Lost
+)
+
+// StaleAfter is less than any group waits before it vetoes.
+const StaleAfter = 10 * time.Second
 
 // A Doubt is settled by another group's record. Its functions are given only one that has a summary, and was written by a leader.
 type Doubt struct {
@@ -34,9 +50,16 @@ const vetoTries = 4
 
 // hasHeeded reports whether the known record may be replaced. A restore ends all that the record has not decided, so it has heeded any vetoes.
 func (l *leader) hasHeeded() bool {
-	stage, vetoes := l.known.GetStage(), l.known.GetVetoes()
-	isVetoed, isLost := stage == Stage_STAGE_RUNNING && len(vetoes) > 0, stage == Stage_STAGE_WANTED
-	return l.Vetoer == nil || !isVetoed && !isLost || l.Vetoer.HasHeeded(vetoes, isLost, l.history.unnoted)
+	stage, vetoes, trust := l.known.GetStage(), l.known.GetVetoes(), Fresh
+	switch {
+	case l.Vetoer == nil || stage != Stage_STAGE_RUNNING && stage != Stage_STAGE_WANTED:
+		return true
+	case stage == Stage_STAGE_WANTED:
+		trust = Lost
+	case len(l.known.GetSummary()) > 0 && l.behind() && l.passed(StaleAfter, l.landedAt):
+		trust = Stale
+	}
+	return len(vetoes) == 0 && trust == Fresh || l.Vetoer.HasHeeded(vetoes, trust, l.history.unnoted)
 }
 
 // consultOthers does nothing unless the group's own record is current, since the vault could otherwise be an old one.

@@ -11,6 +11,7 @@ import (
 	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
+	"ration/internal/shipping"
 )
 
 // heeding is a home's side of vetoes: it logs them before it ships anything more. See journal/vetoes.md.
@@ -19,7 +20,7 @@ type heeding struct {
 	unheeded, heeded []byte
 	unshipped        iter.Seq[[]byte] // entries of the log
 	mustStartAfresh  bool
-	inquiry          *inquiry // nil unless the record is lost
+	inquiry          *inquiry // nil unless the record is lost or stale
 
 	// holdsFoldBack says that a load waits for sliced charges to be shipped, so no more may be made.
 	holdsFoldBack bool
@@ -27,27 +28,28 @@ type heeding struct {
 	slicedDecisions int
 }
 
-// An inquiry finds out the vetoes of a lost record, from the shards that would have made them.
+// An inquiry finds out the vetoes that a record may have lost, from the shards that would have made them.
 type inquiry struct {
-	beganAt           time.Time
 	refunds           pb.Vetoes
 	hasEnded, isWhole bool
+	endedAt           time.Time
 }
 
 // HasHeeded reports whether the log has a record's vetoes, and otherwise has the leader log them.
-func (m *Machine) HasHeeded(vetoes []byte, isLost bool, entries iter.Seq[[]byte]) bool {
+// A stale record waits for no shard that is down, since only a vault that has gone back needs its word.
+func (m *Machine) HasHeeded(vetoes []byte, trust shipping.Trust, entries iter.Seq[[]byte]) bool {
 	l := m.leader
 	if l == nil {
 		return false
 	}
-	if l.unshipped = entries; isLost && l.MayBeVetoed() {
-		if l.inquiry == nil || l.inquiry.hasEnded && !l.inquiry.isWhole && !l.recently(l.inquiry.beganAt, overdueAfter) {
-			l.askForRefunds()
+	if l.unshipped = entries; trust != shipping.Fresh && l.MayBeVetoed() {
+		if l.inquiry == nil || l.inquiry.hasEnded && !l.recently(l.inquiry.endedAt, peerInterval) {
+			l.askForRefunds(trust)
 		}
-		if !l.inquiry.hasEnded || !l.inquiry.isWhole {
+		if l.inquiry == nil || !l.inquiry.hasEnded || !l.inquiry.isWhole && trust == shipping.Lost {
 			return false
 		}
-		vetoes = pb.Encode(&l.inquiry.refunds)
+		vetoes = slices.Concat(vetoes, pb.Encode(&l.inquiry.refunds))
 	}
 	if len(vetoes) == 0 || bytes.Equal(vetoes, l.heeded) {
 		return true
@@ -56,40 +58,48 @@ func (m *Machine) HasHeeded(vetoes []byte, isLost bool, entries iter.Seq[[]byte]
 	return false
 }
 
-// askForRefunds asks about each attempt that is under way, or whose charge may be unshipped.
-func (l *leader) askForRefunds() {
+// askForRefunds asks about each attempt that is under way, or whose charge may be unshipped. Unless the record is lost, it leaves out the young ones.
+func (l *leader) askForRefunds(trust shipping.Trust) {
 	asked := map[int][]*pb.Veto{}
-	ask := func(attempt *pb.Attempt, claim *pb.Claim) {
+	ask := func(attempt *pb.Attempt, claim *pb.Claim, since time.Time) {
+		if trust == shipping.Stale && l.now.Sub(since).Abs() < shipping.StaleAfter {
+			return
+		}
 		for _, shard := range ledger.ShardsOf(claim.Charged(), l.shards) {
 			asked[shard] = append(asked[shard], &pb.Veto{Attempt: attempt, Dataset: claim.Dataset})
 		}
 	}
-	for command := range l.unshippedCommands {
+	for proposedAt, command := range l.unshippedCommands {
 		if decide := command.GetDecide(); l.hasCharged(decide.GetAttempt()) {
-			ask(decide.Attempt, decide.Job.Claim)
+			ask(decide.Attempt, decide.Job.Claim, proposedAt)
 		}
 	}
 	for _, sequence := range slices.Sorted(maps.Keys(l.undecided)) {
-		ask(l.undecided[sequence].reserve.Attempt, l.undecided[sequence].claim)
+		a := l.undecided[sequence]
+		ask(a.reserve.Attempt, a.claim, a.heldAt)
 	}
-	delete(asked, l.index)
-	this := &inquiry{beganAt: l.now, isWhole: true}
+	if delete(asked, l.index); len(asked) > 0 && l.now.IsZero() {
+		return // calls are timed from a turn
+	}
+	this := &inquiry{isWhole: true}
 	l.inquiry = this
 	l.callEach(slices.Sorted(maps.Keys(asked)), func(shard int) *pb.Request {
 		return &pb.Request{Kind: &pb.Request_ListRefunds{ListRefunds: &pb.Vetoes{List: asked[shard]}}}
 	}, func(_ int, reply *pb.Reply) {
 		this.refunds.List, this.isWhole = append(this.refunds.List, reply.GetRefunds()...), this.isWhole && reply != nil
-	}, func() { this.hasEnded = true })
+	}, func() { this.hasEnded, this.endedAt = true, l.now })
 }
 
 func (t *termState) hasCharged(attempt *pb.Attempt) bool {
 	return attempt != nil && t.Outcome(attempt.ID()) == pb.Outcome_OUTCOME_COMMITTED
 }
 
-func (h *heeding) unshippedCommands(yield func(*pb.Command) bool) {
+// unshippedCommands yields each with the time of its entry.
+func (h *heeding) unshippedCommands(yield func(time.Time, *pb.Command) bool) {
 	for entry := range h.unshipped {
-		for _, command := range pb.DecodeEntry(entry).Decoded() {
-			if !yield(command) {
+		batch := pb.DecodeEntry(entry)
+		for _, command := range batch.Decoded() {
+			if !yield(time.UnixMilli(batch.NowMillis), command) {
 				return
 			}
 		}
@@ -117,7 +127,7 @@ func (l *leader) describeCharges(vetoes []*pb.Veto) {
 			byAttempt[veto.Attempt.ID()] = veto
 		}
 	}
-	for command := range l.unshippedCommands {
+	for _, command := range l.unshippedCommands {
 		decide, key := command.GetDecide(), pb.Key{Analyst: command.GetEnd().GetAnalyst(), ID: command.GetEnd().GetId()}
 		if decide != nil {
 			key = decide.Job.Key()

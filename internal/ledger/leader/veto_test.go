@@ -12,6 +12,7 @@ import (
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/ledger/state"
 	"ration/internal/shipping"
+	"ration/internal/slicing"
 )
 
 // silentHome is a cluster of two shards whose second can ship nothing more, and tells the first of no outcome.
@@ -50,7 +51,7 @@ func (s silentHome) goSilent(duration time.Duration) {
 
 func (s silentHome) comeBack() {
 	s.home.restart()
-	for !s.home.machine.HasHeeded(s.record.Vetoes, false, slices.Values(s.home.entries)) {
+	for !s.home.machine.HasHeeded(s.record.Vetoes, shipping.Stale, slices.Values(s.home.entries)) {
 		s.run(5 * time.Millisecond)
 	}
 }
@@ -126,6 +127,26 @@ func TestAVoidChargeLeavesTheLogAsIfItHadNeverBeenThere(t *testing.T) {
 		if len(charges) != len(narrow) || [sha256.Size]byte(d.Head().Chain) != chain || int(s.block(day.RunDays).Spent) != len(narrow) {
 			t.Fatalf("after %d charges, the log has %d, and the day is %+v", before, len(charges), s.block(day.RunDays))
 		}
+	}
+}
+
+func TestAHomeAsksForTheVetoesThatItsVaultHasLost(t *testing.T) {
+	s := newVetoCluster(t, noAllowance()).stallHome()
+	s.begin(newJob("wide", 0, day.RunDays, 10))
+	s.goSilent(2 * vetoAfter)
+	s.record.Vetoes = nil
+	s.comeBack()
+	s.wantBalance(0, day.RunDays, 0, 0)
+}
+
+func TestAVoidSliceLeavesItsAnalystsAccount(t *testing.T) {
+	s, job := newVetoCluster(t, noAllowance()).stallHome(), newJob("wide", 0, day.RunDays, 10)
+	job.Claim.Slice, job.Claim.SlicedCost = []byte(slicing.New(1, slicing.Range{First: 1, Last: 1})), 9
+	s.begin(job)
+	s.goSilent(2 * vetoAfter)
+	s.comeBack()
+	if own := s.home.machine.shard.Dataset(1).Book().Spend(1, job.Claim.Days()); own[0] != 0 {
+		t.Errorf("the analyst has still spent %v", own)
 	}
 }
 

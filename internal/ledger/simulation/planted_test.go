@@ -269,8 +269,8 @@ var plantedVetoBugs = map[string][]patch{
 	"no holder vetoes":                   {{"ledger/leader/veto.go", "vetoAfter = 15 * time.Second", "vetoAfter = time.Hour"}},
 	"a home ships without heeding":       {{"shipping/shipper.go", " && l.hasHeeded()", ""}},
 	"a home keeps its memory after that": {{"ledger/leader/machine.go", "m.leadAfresh()", "m.leader.unheeded, m.leader.mustStartAfresh = nil, false"}},
-	"a lost record is simply replaced":   {{"ledger/leader/heed.go", "isLost && l.MayBeVetoed()", "false"}},
-	"a void charge stays spent":          {{"ledger/state/veto.go", "d.book.Void(claim)", ""}},
+	"a lost record is simply replaced":   {{"ledger/leader/heed.go", "trust != shipping.Fresh && l.MayBeVetoed()", "false"}},
+	"a void charge stays spent":          {{"ledger/state/veto.go", "d.book.Void(claims[0], claims[1:])", ""}},
 	"later charges keep their heads":     {{"ledger/state/veto.go", "s.unfinished.move(job, d.charges.head())", ""}},
 	"a load folds a voidable slice":      {{"ledger/leader/heed.go", "if !l.MayBeVetoed() || configure.Fork", "if true || configure.Fork"}},
 }

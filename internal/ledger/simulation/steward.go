@@ -137,7 +137,7 @@ func (t *task) dropSuperseded() {
 		ranges = []day.Range{{First: ranges[0].First, Last: ranges[len(ranges)-1].Last}}
 	}
 	oldestPin := t.client.OldestPin
-	if t.losesSite {
+	if t.losesSite || t.apart {
 		oldestPin = t.client.ShippedPin
 	}
 	for _, days := range ranges {

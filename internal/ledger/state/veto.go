@@ -30,19 +30,22 @@ func (s *Shard) void(veto *pb.Veto) {
 		return // the attempt's name is from another history
 	}
 	charge, place := since[0], d.charges.length+1-uint64(len(since))
-	key, claim := keyOf(charge), charge.Claim()
-	if charge.OnBase {
-		claim = claim.Whole()
+	var claims []budget.Claim
+	for _, each := range since {
+		if claims = append(claims, each.Claim()); each.OnBase {
+			claims[len(claims)-1] = each.Claim().Whole()
+		}
 	}
+	key := keyOf(charge)
 	record, isAnswered := s.Record(key), func(charge ledger.Charge) bool { return charge.Mark != nil }
 	if record.GetHead().GetCharges() != place || record.Draw.AnswerSha256 != nil || slices.ContainsFunc(since, isAnswered) ||
-		s.isOutdated(pb.NewClaim(veto.Dataset, claim)) {
+		s.isOutdated(pb.NewClaim(veto.Dataset, claims[0])) {
 		// This takes a vault that has gone back. So it is treated as a charge that a rollback has lost.
 		s.abandon(key)
 		s.oweCharge(veto.Dataset, charge)
 		return
 	}
-	d.book.Void(claim)
+	d.book.Void(claims[0], claims[1:])
 	s.outcomes.overrule(veto.Attempt.ID(), pb.Outcome_OUTCOME_ABORTED)
 	d.charges.cutAfter(place-1, s.chainBefore(d, record.Head))
 	for _, later := range since[1:] {

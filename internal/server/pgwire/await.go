@@ -44,8 +44,9 @@ func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome
 	defer leave()
 	var silentSince time.Time // zero while the shard answers
 	for {
+		awaited := wanted
 		if isPaid {
-			wanted = context.WithoutCancel(wanted)
+			awaited = context.WithoutCancel(wanted)
 		}
 		err = s.carryOn()
 		if errors.Is(err, errGone) && !isPaid {
@@ -56,12 +57,12 @@ func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome
 			return pipeline.Outcome{}, err
 		}
 		isCut := false
-		if wanted.Err() == nil {
-			outcome, isCut, err = s.waitOnce(wanted, id)
-			if err == nil && outcome.Deserted && wanted.Err() == nil {
+		if awaited.Err() == nil {
+			outcome, isCut, err = s.waitOnce(wanted, awaited, id)
+			if err == nil && outcome.Deserted && awaited.Err() == nil {
 				return outcome, errJoinedTooLate
 			}
-			if s.outlastsOutage(wanted, err, &silentSince) {
+			if s.outlastsOutage(awaited, err, &silentSince) {
 				continue
 			}
 		} else {
@@ -70,7 +71,7 @@ func (s *session) await(wanted context.Context, id string, isPaid bool) (outcome
 				return outcome, err
 			}
 		}
-		isPaid = isPaid || isFinishing(err)
+		isPaid = isPaid && outcome.State != apitypes.Waiting || isFinishing(err) // a veto takes a charge back
 		if outcome.State != apitypes.Waiting && !isFinishing(err) && !errors.Is(err, catalog.ErrAccessChanged) && (err == nil || !isCut) {
 			return outcome, err
 		}
@@ -130,11 +131,12 @@ func (s *Server) desertOnceSure(running context.Context, user *catalog.User, job
 	}
 }
 
-// waitOnce waits for a step. That is cut short when the query is no longer wanted, the client goes or the node stops.
-func (s *session) waitOnce(wanted context.Context, id string) (_ pipeline.Outcome, isCut bool, _ error) {
+// waitOnce waits for a step. That is cut short when the job is no longer awaited, the client goes or the node stops.
+// It lets the job pay only while the query is wanted.
+func (s *session) waitOnce(wanted, awaited context.Context, id string) (_ pipeline.Outcome, isCut bool, _ error) {
 	ctx, cancel := context.WithCancel(s.whileWanted(wanted))
 	defer cancel()
-	defer context.AfterFunc(wanted, cancel)()
+	defer context.AfterFunc(awaited, cancel)()
 	defer s.whenGone(cancel)()
 	outcome, err := s.Jobs.Get(ctx, s.user, id, waitStep)
 	return outcome, ctx.Err() != nil && s.request.ctx.Err() == nil || s.lifetime.Err() != nil, err
