@@ -72,4 +72,4 @@ could have caused it. A day after today shows that somebody has a row on it.
 
 Take two commands with the same flags and range, on the same day and catalog. One file has rows on all of its future days. The other has none there, since `--to` is mistyped. Only their rows differ, so a guard that reads no row treats them alike.
 
-If it passes both, a slip creates empty days for good, whose budget analysts spend on counts of 0. Allowing only the next 31 days is no help, since the end of this month is the likeliest slip. If it stops both, it refuses a sound file that every release has loaded. So the guard goes on reading rows.
+If it passes both, a slip creates empty days for good, whose budget analysts spend on counts of 0. Allowing only the next 31 days is no help, since the end of this month is the likeliest slip. If it stops both, it refuses a sound file that every release has loaded. So the guard goes on reading rows, unless [the schema says how far ahead its files reach](holding-one-patient.md#a-day-after-today).

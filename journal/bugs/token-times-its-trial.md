@@ -9,7 +9,7 @@ A range of one day showed no difference. Nor did one erased patient in a file of
 
 **Cause.** A long load doesn't read a day if none of its patients has a row in that run. And the reply was rounded from the trial's end, so it showed the trial's time exactly.
 
-**Fix.** The trial's time is rounded up to a quarter of a second first. On a busy machine, 24 tries each then took medians of 925 and 952 ms. That shows little, since the old code showed no difference under that load either.
+**Fix.** The trial's time is rounded up to a quarter of a second first. Sixteen tries each then took a median of 758 ms in both cases. The old code, run just after on the same busy machine, took 543 and 524.
 
 **Cost.** A token's small load takes 0.75 s, where it took 0.5.
 
