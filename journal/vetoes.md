@@ -18,7 +18,7 @@ Reading the record is not enough. The home's log may have the charge, committed 
 6. **If the record is lost,** and an operator asks for a new one, the leader first asks the other shards of each charge that may be unshipped whether they have refunded it. It logs those as vetoes.
    A shard that is asked forgets any reading of the record that is under way.
 
-Voiding takes the charge out of the book and out of the charge log, whose later charges move up. The job waits again, as it would have if its entry had come too late. Its draw is offered for reuse no more, and a job that had reused it waits again too, unless it could only reuse or its patience had ended.
+Voiding takes the charge out of the book and out of the charge log, whose later charges move up. The job waits again, as it would have if its entry had come too late. Its draw is offered for reuse no more, and a job that had reused it waits again too, unless it could only reuse, its patience had ended, or the entry already has 16 MiB of jobs. It is then refused at no cost.
 
 ## The argument
 

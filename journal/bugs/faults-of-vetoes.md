@@ -1,6 +1,6 @@
-# Three faults of the first vetoes
+# Four faults of the first vetoes
 
-**Found by** a tester of [vetoes](../vetoes.md), before they were released. Each has a script in `test/known/mended`.
+**Found by** a tester of [vetoes](../vetoes.md), before they were released. The first three have scripts in `test/known/mended`.
 
 | Script | How it showed | Cause | Fix |
 |---|---|---|---|
@@ -9,5 +9,8 @@
 | `voided-query-cannot-be-cancelled` | A PostgreSQL query ignored its cancellation, and paid later. | A session that had heard `finishing` took the job for paid for ever. | It does only until the job waits again, and accepts no invitation for a cancelled query. |
 
 `TestAHomeAsksForTheVetoesThatItsVaultHasLost` and `TestAVoidSliceLeavesItsAnalystsAccount` also cover the first two.
+
+The entry that heeds a veto also had no bound. With 4,500 requests of 64 kB that reused one unshipped draw, it outgrew a message, and stopped its shard. It now reopens 16 MiB of such jobs, and refuses the others at no cost.
+`TestAnEntryOfVetoesStaysSmallHoweverManyJobsHaveReusedTheDraw` shows that.
 
 Two of 2,000 seeds of `TestVetoSeeds` left a restored job unfinished. By their traces, the simulation had dropped its rows by a pin that was not shipped, which real nodes never do with a vault.

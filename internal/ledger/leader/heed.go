@@ -119,6 +119,9 @@ func (l *leader) nextEntryOfVetoes() []byte {
 	return l.nextEntry()
 }
 
+// An entry of vetoes must fit a message. Once it has so many bytes of jobs, further ones end at no cost, and don't wait again.
+const mostBytesForReusers, mostBytesForCharged = 16 << 20, 96 << 20
+
 // describeCharges gives each veto of a charged attempt what the state has not kept: its whole job, and who has reused its draw.
 func (l *leader) describeCharges(vetoes []*pb.Veto) {
 	byAttempt, byJob := map[pb.AttemptID]*pb.Veto{}, map[pb.Key]*pb.Veto{}
@@ -127,23 +130,24 @@ func (l *leader) describeCharges(vetoes []*pb.Veto) {
 			byAttempt[veto.Attempt.ID()] = veto
 		}
 	}
+	jobBytes := 0
 	for _, command := range l.unshippedCommands {
 		decide, key := command.GetDecide(), pb.Key{Analyst: command.GetEnd().GetAnalyst(), ID: command.GetEnd().GetId()}
 		if decide != nil {
 			key = decide.Job.Key()
 		}
-		if veto := byAttempt[decide.GetAttempt().ID()]; veto != nil {
-			veto.Job, byJob[key] = decide.Job, veto
+		if veto := byAttempt[decide.GetAttempt().ID()]; veto != nil && jobBytes < mostBytesForCharged {
+			veto.Job, byJob[key], jobBytes = decide.Job, veto, jobBytes+decide.Job.SizeVT()
 		}
 		if len(byJob) == 0 || decide == nil && command.GetEnd().GetState() != pb.State_STATE_EXPIRED {
 			continue
 		}
 		switch veto := byJob[l.Record(key).GetOriginal().Key()]; {
 		case veto == nil:
-		case decide == nil || decide.Obstacle.GetVerdict().GetObstacle() == budget.Obstacle_OBSTACLE_NOT_FREE:
+		case decide == nil || jobBytes >= mostBytesForReusers || decide.Obstacle.GetVerdict().GetObstacle() == budget.Obstacle_OBSTACLE_NOT_FREE:
 			veto.Impatient = append(veto.Impatient, key.Message())
 		default:
-			veto.Reusers = append(veto.Reusers, decide.Job)
+			veto.Reusers, jobBytes = append(veto.Reusers, decide.Job), jobBytes+decide.Job.SizeVT()
 		}
 	}
 }

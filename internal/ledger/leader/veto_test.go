@@ -150,6 +150,24 @@ func TestAVoidSliceLeavesItsAnalystsAccount(t *testing.T) {
 	}
 }
 
+func TestAnEntryOfVetoesStaysSmallHoweverManyJobsHaveReusedTheDraw(t *testing.T) {
+	const requestBytes = 1 << 20
+	s, wide := newVetoCluster(t, noAllowance()).stallHome(), newJob("wide", 0, day.RunDays, 10)
+	s.begin(wide)
+	for i := range mostBytesForReusers/requestBytes + 4 {
+		s.run(50 * time.Millisecond)
+		twin := newJob(fmt.Sprint(i), 0, day.RunDays, 10)
+		twin.Fingerprint, twin.Reuse, twin.Request = wide.Fingerprint, true, make([]byte, requestBytes)
+		s.begin(twin)
+	}
+	s.goSilent(2 * vetoAfter)
+	s.comeBack()
+	heed := pb.DecodeEntry(s.home.entries[len(s.home.entries)-1]).Decoded()[0].GetHeed()
+	if veto := heed.List[0]; len(veto.Impatient) != 4 || heed.SizeVT() > mostBytesForReusers+requestBytes {
+		t.Errorf("the entry has %d bytes, reopens %d jobs and ends %d", heed.SizeVT(), len(veto.Reusers), len(veto.Impatient))
+	}
+}
+
 func TestAHolderSpendsWhatItsSilentHomeHasShipped(t *testing.T) {
 	c := newVetoCluster(t, noAllowance())
 	c.lose = func(_ int, request *pb.Request) bool { return resolves(request) || request.GetInquire() != nil }
