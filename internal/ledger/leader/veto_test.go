@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -162,7 +163,12 @@ func TestAnEntryOfVetoesStaysSmallHoweverManyJobsHaveReusedTheDraw(t *testing.T)
 	}
 	s.goSilent(2 * vetoAfter)
 	s.comeBack()
-	heed := pb.DecodeEntry(s.home.entries[len(s.home.entries)-1]).Decoded()[0].GetHeed()
+	var heed *pb.Vetoes // the first, which voids the charge
+	for _, entry := range s.home.entries {
+		for _, command := range pb.DecodeEntry(entry).Decoded() {
+			heed = cmp.Or(heed, command.GetHeed())
+		}
+	}
 	if veto := heed.List[0]; len(veto.Impatient) != 4 || heed.SizeVT() > mostBytesForReusers+requestBytes {
 		t.Errorf("the entry has %d bytes, reopens %d jobs and ends %d", heed.SizeVT(), len(veto.Reusers), len(veto.Impatient))
 	}
