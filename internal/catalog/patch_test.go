@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 	"weak"
@@ -122,7 +121,7 @@ func TestLargeEntriesLeaveMemoryAndAreReadFromTheFile(t *testing.T) {
 	l := newFeedLog(t)
 	for i := range 40 {
 		change := &catalogpb.AddUser{Name: fmt.Sprint("user", i), Roles: uint32(Analyst), Token: storedToken(fmt.Sprint(i), time.Time{})}
-		l.apply(&catalogpb.Entry{Actor: strings.Repeat("a", 1<<20), Change: &catalogpb.Entry_AddUser{AddUser: change}})
+		l.apply(&catalogpb.Entry{Id: bytes.Repeat([]byte{byte(i)}, 1<<20), Change: &catalogpb.Entry_AddUser{AddUser: change}})
 	}
 	c := l.store()()
 	defer c.Close()

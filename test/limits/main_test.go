@@ -88,6 +88,8 @@ type request struct {
 	body         []byte
 }
 
+func get(path string) request { return request{method: http.MethodGet, path: path} }
+
 // reply has only the start of a long body. Its status is 0 if the connection broke, as it may when a refusal overtakes a long request.
 type reply struct {
 	status int
@@ -196,7 +198,7 @@ func (s *site) watch(name string, ended <-chan struct{}) int {
 			case <-time.After(200 * time.Millisecond):
 			}
 			for _, path := range []string{"/v1/status", "/metrics"} {
-				if got := s.insist(s.AdminToken, request{method: http.MethodGet, path: path}); got.status != http.StatusOK {
+				if got := s.insist(s.AdminToken, get(path)); got.status != http.StatusOK {
 					s.t.Errorf("beside %s, %s got %d %.200s", name, path, got.status, got.start)
 					return
 				}
@@ -241,7 +243,7 @@ func (s *site) restart() {
 	s.Kill(1)
 	s.Restart(1)
 	s.AwaitServing(1)
-	s.must(request{method: http.MethodGet, path: "/v1/status"}, nil)
+	s.must(get("/v1/status"), nil)
 	peak := s.peakMiB()
 	if s.t.Logf("%5d MiB after a restart", peak); peak > memoryMiB {
 		s.t.Fatalf("a restart took the node to %d MiB", peak)

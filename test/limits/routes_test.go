@@ -206,7 +206,7 @@ func TestEachRouteTakesItsLargestInput(t *testing.T) {
 	s, provider := start(t), oidctest.Start(t)
 	s.loadOMOP(20_000)
 	var api document
-	s.must(request{method: http.MethodGet, path: "/v1/openapi.json"}, &api)
+	s.must(get("/v1/openapi.json"), &api)
 	s.must(request{http.MethodPost, "/v1/users", []byte(`{"name":"other","roles":["analyst"]}`)}, nil)
 	s.must(request{http.MethodPost, "/v1/datasets", []byte(soundData)}, nil)
 	s.must(request{http.MethodPost, "/v1/projects", []byte(strings.Replace(bodies["createProject"].sound, "study", "standing", 1))}, nil)

@@ -27,7 +27,7 @@ func schemaOf(name, columns, lookups string) []byte {
 
 func (s *site) describe(dataset string) {
 	for _, path := range []string{"", "/" + dataset, "/" + dataset + "/loads", "/" + dataset + "/audit"} {
-		s.flood("GET /v1/datasets"+path, func(int) request { return request{method: http.MethodGet, path: "/v1/datasets" + path} })
+		s.flood("GET /v1/datasets"+path, func(int) request { return get("/v1/datasets" + path) })
 	}
 	s.flood("a ticket", func(int) request {
 		return request{http.MethodPost, "/v1/datasets/" + dataset + "/loads", []byte(`{"id_rules":2,"sends_all_rows":true,` + days + "}")}
@@ -108,18 +108,23 @@ func TestSlowReadersOfLargeRepliesKeepWithinMemory(t *testing.T) {
 		return request{http.MethodPut, "/v1/jobs/" + ids[user] + "?wait=60", job("SELECT condition_end_date, '"+strings.Repeat("a", short(30, 130))+"', COUNT(*)"+conditions+"GROUP BY 1", user)}
 	})
 	var dataset client.Dataset
-	s.must(request{method: http.MethodGet, path: "/v1/datasets/omop"}, &dataset)
+	s.must(get("/v1/datasets/omop"), &dataset)
 	hash := dataset.Schema.Vocabulary.Hash()
-	for name, path := range map[string]func(int) string{
-		"answers":  func(user int) string { return "/v1/jobs/" + ids[user] },
-		"receipts": func(user int) string { return fmt.Sprint("/v1/users/user", user, "/receipts/", ids[user]) },
-		"concepts": func(int) string { return "/v1/datasets/omop/vocabularies/" + hex.EncodeToString(hash[:]) + "/ids" },
+	for name, of := range map[string]func(int) request{
+		"answers":  func(user int) request { return get("/v1/jobs/" + ids[user]) },
+		"receipts": func(user int) request { return get(fmt.Sprint("/v1/users/user", user, "/receipts/", ids[user])) },
+		"concepts": func(int) request {
+			return get("/v1/datasets/omop/vocabularies/" + hex.EncodeToString(hash[:]) + "/ids")
+		},
+		"public rows": func(user int) request {
+			return request{http.MethodPut, "/v1/jobs/" + client.NewID() + "?wait=10", job("SELECT * FROM concept ORDER BY concept_id LIMIT 20000", user)}
+		},
 	} {
 		s.together("unread "+name, func(user int) string {
 			var readers sync.WaitGroup
-			responses := make([]*http.Response, short(8, 40))
+			responses := make([]*http.Response, short(25, 40))
 			for i := range responses {
-				readers.Go(func() { responses[i], _ = s.open(s.tokens[user], request{method: http.MethodGet, path: path(user)}) }) //nolint:bodyclose // read does
+				readers.Go(func() { responses[i], _ = s.open(s.tokens[user], of(user)) }) //nolint:bodyclose // read does
 			}
 			readers.Wait()
 			served := 0
@@ -151,7 +156,7 @@ func TestAnExportHoldsOneRevisionOfASchemaAtATime(t *testing.T) {
 		}
 		s.must(changed, nil)
 	}
-	s.flood("exports", func(int) request { return request{method: http.MethodGet, path: "/v1/datasets/large/audit"} })
+	s.flood("exports", func(int) request { return get("/v1/datasets/large/audit") })
 	s.restart()
 }
 

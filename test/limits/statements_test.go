@@ -180,7 +180,7 @@ func TestEachKindOfStatementTakesItsLargestInput(t *testing.T) {
 	t.Run("parameters", func(t *testing.T) { s.in(t).stretchExtendedQueries() })
 	s.Run("dataset", "policy", "omop", "--day-seconds", "1") // so that shared tables are chosen from all those jobs
 	for _, path := range []string{"/v1/jobs?limit=1000", "/v1/datasets/omop/shared-tables", "/v1/datasets/omop/audit", "/v1/datasets/omop/answered-jobs", "/v1/security-log"} {
-		s.flood(path, func(int) request { return request{method: http.MethodGet, path: path} })
+		s.flood(path, func(int) request { return get(path) })
 	}
 	s.restart()
 }

@@ -33,7 +33,10 @@ func (c Checks) Browse(ctx context.Context, request apitypes.JobRequest) (pipeli
 		return err
 	})
 	if err == nil {
-		err = c.Admission.Reserve(ctx, work.PlanBytes+work.ReleaseBytes)
+		err = c.Admission.Grow(ctx, work.PlanBytes) // which has the rows, and is held while the request waits below
+	}
+	if err == nil {
+		err = c.Admission.Reserve(ctx, work.ReleaseBytes)
 	}
 	outcome := pipeline.Outcome{Job: apitypes.Job{State: apitypes.Answered}}
 	if err == nil {
