@@ -34,3 +34,15 @@ A first form of the check on schemas applied the entry to the node's own view. A
 - A new or updated schema is decoded once more. An export reads the catalog twice, since its header names a format that depends on it.
 - A reply with over 128 KiB of schemas has no `Content-Length`.
 - A node keeps only 8 to 16 MiB of recent entries. If those are fewer than 1,024, it compares only as many with a peer's to find a fork.
+
+## What is left
+
+| What | Why |
+|---|---|
+| **A commit's memory is not admitted.** One day of 7 million new patients took the node to 992 MiB, and three such days to 1,823. | It follows from the number of patients, which no request states. A refusal by that number would be a new [stop that depends on rows](stops-that-leak.md), and needs its own argument. No fix was tried. The sizing page allows such a node 125,000 patients with ten years of rows. |
+| Stored counters of slices that are over a replica's share | Shrinking them is a fold, which [an export can't state](bugs/counters-of-slices-fill-every-replicas-memory.md). Not tried. |
+| Each analyst may always have 100 jobs waiting at a shard. | They have at most 105 KiB of text and one further request, so about half a megabyte. Only an operator adds analysts. Without that floor, others' queues could refuse a newcomer's job that fits. |
+| A start replays the catalog's whole log. | It now holds few of the entries at a time, but still takes time. A snapshot of the view would be a new format. Not tried. |
+| Access rules, of up to 1 MiB each, are not weighed with the schemas, and a deleted dataset's schema stays in memory. | Both need a steward. Refusing a rule for want of memory could keep a column from being hidden. |
+| Two nodes can each admit a schema that fits only alone. | The check is the proposer's, as for views. |
+| The test has one node. | Forwarding, relays and a follower's catching up were not given these inputs. |

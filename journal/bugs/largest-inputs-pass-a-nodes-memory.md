@@ -4,7 +4,8 @@
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| 16 analysts' large concept sets took 1,200 MiB. | Each long plan counted as 64 MiB. | Plans of over 250 ms take turns. | `TestOnlyOneLargePlanIsMadeAtOnceOnASmallNode` |
+| 16 analysts' large concept sets took 1,200 MiB. | Each long plan counted as 64 MiB. | Plans of over 250 ms take turns. A set no longer makes a map that it never reads, so 600,000 concepts hold 87 MiB at their peak, and not 149. | `TestOnlyOneLargePlanIsMadeAtOnceOnASmallNode` |
+| 150 free queries of 20,000 concepts, whose replies were not read, took 1,236 MiB. | Each had its rows while it waited for the memory of its reply. | They count against the open request, as a job's plan does. | `TestSlowReadersOfLargeRepliesKeepWithinMemory` |
 | Six requests for a dataset's tables took 1,203 MiB. | Three of the five replies with a schema reserved nothing, and the others a fifteenth of their need. | All five are streamed. | `TestTheLargestSchemasAreStoredAndServed` |
 | Six equal updates of a schema with shared lists took 94 s. | A body of 1 MiB stands for 64, and each request worked through that, and again after each rival. | Large schemas are checked in turn, and their size first. | The same |
 | A list of 800,000 sources kept the catalog from deciding anything for about 10 s. | Its length was checked only after every replica had worked through it. | It is checked before it is proposed. | `TestAListOfTooManySourcesIsNeverProposed` |

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -141,9 +142,9 @@ func (s *site) exec(st statement) {
 	})
 }
 
-// job gives each user another cost, so that none reuses another's answer.
+// job gives each user another cost, so that jobs which come together don't share one answer.
 func job(sql string, user int) []byte {
-	return []byte(fmt.Sprintf(`{"sql":%s,"rho":0.%03d,"reuse":false,%s}`, encode(sql), user+1, days))
+	return []byte(fmt.Sprintf(`{"sql":%s,"rho":0.%03d,%s}`, encode(sql), user+1, days))
 }
 
 func largestFamily(t *testing.T, folder string) (root string) {
@@ -178,7 +179,11 @@ func TestEachKindOfStatementTakesItsLargestInput(t *testing.T) {
 		t.Run(st.name, func(t *testing.T) { s.in(t).exec(st) })
 	}
 	t.Run("parameters", func(t *testing.T) { s.in(t).stretchExtendedQueries() })
-	s.Run("dataset", "policy", "omop", "--day-seconds", "1") // so that shared tables are chosen from all those jobs
+	s.Run("dataset", "policy", "omop", "--day-seconds", "2")
+	s.together("choosing shared tables from those jobs", func(int) string {
+		time.Sleep(6 * time.Second) // of which a starved node may make no use
+		return "waited"
+	})
 	for _, path := range []string{"/v1/jobs?limit=1000", "/v1/datasets/omop/shared-tables", "/v1/datasets/omop/audit", "/v1/datasets/omop/answered-jobs", "/v1/security-log"} {
 		s.flood(path, func(int) request { return get(path) })
 	}

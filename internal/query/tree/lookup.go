@@ -10,7 +10,9 @@ import (
 
 // index finds the rows of a Public relation by the value of one expression. A NULL finds none.
 type index struct {
-	rows    map[expr.Value][]int32
+	// rows is made when it is first needed. It takes three times the memory of the rest, and a set of concepts never needs it.
+	rows    func() map[expr.Value][]int32
+	count   int // of the values
 	most    int // rows of any one value
 	hasNull bool
 	set     *expr.Computed // of the values
@@ -30,10 +32,19 @@ func newIndex(values []expr.Value) *index {
 	for range alike {
 		count++
 	}
-	x, distinct := &index{rows: make(map[expr.Value][]int32, count), hasNull: len(sorted) < len(values)}, slices.Grow([]expr.Value(nil), count)
+	x, distinct := &index{count: count, hasNull: len(sorted) < len(values)}, slices.Grow([]expr.Value(nil), count)
+	starts := append(make([]int32, 0, count+1), 0) // of each value's rows in sorted
 	for run := range alike {
-		x.rows[values[run[0]]], x.most, distinct = run, max(x.most, len(run)), append(distinct, values[run[0]])
+		starts = append(starts, starts[len(distinct)]+int32(len(run)))
+		x.most, distinct = max(x.most, len(run)), append(distinct, values[run[0]])
 	}
+	x.rows = sync.OnceValue(func() map[expr.Value][]int32 {
+		rows := make(map[expr.Value][]int32, count)
+		for i, value := range distinct {
+			rows[value] = slices.Clip(sorted[starts[i]:starts[i+1]])
+		}
+		return rows
+	})
 	x.set, x.respelt = expr.ComputedSet(distinct), map[reading]func() map[string]string{}
 	for _, how := range []reading{{false, false}, {false, true}, {true, false}, {true, true}} {
 		x.respelt[how] = sync.OnceValue(func() map[string]string { return respeltAmong(distinct, how) })
@@ -58,7 +69,7 @@ func (sim *simplifier) inPublic(operand *Expr, rows *Result, wanted interest) *E
 	x := sim.indexOfResult(rows)
 	sim.checkingSpelling(func(cc *spellingCheck) { cc.refuseRespelt(both[0], func() *index { return x }) })
 	switch test := x.set.Of(operand.Offset, both[0]); {
-	case len(x.rows) == 0 && !x.hasNull: // not even a NULL is among none
+	case x.count == 0 && !x.hasNull: // not even a NULL is among none
 		return call("coalesce", test, boolean(false, operand.Offset))
 	case x.hasNull && wanted != whetherTrue:
 		return operator("or", test, null(operand.Offset))
@@ -131,7 +142,7 @@ func (b *builder) functionsOf(r *Relation, x *index, key, argument *Expr) (value
 	table := names.relation(r) + names.expression(key)
 	for position, column := range r.Columns {
 		function := expr.ComputedFunction(table+names.expression(column.At(0)), column.Variable, func(v expr.Value) expr.Value {
-			if found := x.rows[v]; found != nil {
+			if found := x.rows()[v]; found != nil {
 				return rows[found[0]][position]
 			}
 			return expr.Null

@@ -226,7 +226,7 @@ func (cc *compiler) narrow(r *Relation, conditions []*Expr) {
 		}
 		var kept []int32
 		for _, value := range slices.Compact(slices.Clone(test.Set)) {
-			kept = append(kept, r.lookup.indexes[test.Reads]().rows[value]...)
+			kept = append(kept, r.lookup.indexes[test.Reads]().rows()[value]...)
 		}
 		cc.spend(r.Offset, len(test.Set)+len(kept))
 		slices.Sort(kept)

@@ -170,7 +170,7 @@ func onlyPublicOf(e *Expr) *Relation {
 func (cc *spellingCheck) refuseRespelt(sought *Expr, among func() *index) {
 	for _, source := range cc.codesOf(sought) {
 		x := among()
-		isListed := func(code string) bool { return x.rows[expr.String(code)] != nil }
+		isListed := func(code string) bool { return x.rows()[expr.String(code)] != nil }
 		cc.spent(len(source.twins))
 		for _, t := range source.twins {
 			if isListed(t.text) && !isListed(t.declared) && cc.rules.Mends(expr.Sampler070) {

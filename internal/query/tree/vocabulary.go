@@ -110,7 +110,7 @@ func (sim *simplifier) indexOfResult(rows *Result) *index {
 			own.compiler = compiler{rules: &expr.Rules{Sampler: sim.rules.Sampler, Audience: sim.rules.Audience}, spent: sim.spent, steps: maxSteps}
 			own.relations, own.terms, own.vocabulary.steps = 0, maxTerms, 0
 			x := own.indexBy(own.compute(rows))
-			return &conceptSet{x, own.vocabulary.steps, *own.rules}, len(x.rows)
+			return &conceptSet{x, own.vocabulary.steps, *own.rules}, x.count
 		})
 		sim.vocabulary.sets[string(name[:])] = set
 		sim.vocabulary.spend(offset, set.steps)
