@@ -13,5 +13,5 @@
 | A user was given a million groups. | Nothing but the body's 8 MiB bounded what every node keeps of a user. | That body may have 64 KiB. | The same |
 | By reading: nothing bounded all schemas together. | | They may take an eighth of a node's memory. | `TestSchemasKeepToTheirShareOfMemory` |
 | By reading: a node kept 1,024 to 2,048 entries of the catalog, of up to 8 MiB each, and a start held 1,024 more. | They were bounded only by number. | They are bounded by bytes too. | `TestLargeEntriesLeaveMemoryAndAreReadFromTheFile` |
-| By reading: an export held the catalog's whole history, with a full schema for each update. | | It holds one record at a time, and each dataset's newest schema. | `TestAnExportHoldsOneRevisionOfASchemaAtATime` |
-| By reading: an upload of 200 MiB takes over 1 GiB, and counted as 26 MiB. | A pool counts a take as at most a fifth of itself. | It is refused if the node can't hold it, and large ones are dealt out in turn. | `TestTheLargestUploadsAreStored` |
+| Exports after 100 updates of a schema of 4 MB took 1,793 MiB. | Each held the catalog's whole history, with a full schema for each update. | It holds one record at a time, and each dataset's newest schema. | `TestAnExportHoldsOneRevisionOfASchemaAtATime` |
+| Uploads of 63 MiB with 200 columns took 1,733 MiB, and those of 199 MiB over 2 GiB. Each counted as 26 MiB. | A pool counts a take as at most a fifth of itself. | It is refused if the node can't hold it, and large ones are dealt out in turn. | `TestTheLargestUploadsAreStored` |

@@ -154,6 +154,9 @@ func TestAnExportHoldsOneRevisionOfASchemaAtATime(t *testing.T) {
 		if i == 0 {
 			changed.method, changed.path = http.MethodPost, "/v1/datasets"
 		}
+		var seen apitypes.Catalog
+		s.must(get("/v1/catalog"), &seen)
+		changed.path += fmt.Sprint("?change=", i, "&seen=", seen.Version)
 		s.must(changed, nil)
 	}
 	s.flood("exports", func(int) request { return get("/v1/datasets/large/audit") })
