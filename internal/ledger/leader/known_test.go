@@ -41,3 +41,12 @@ func TestKnownAHoldLastsWhileNoNodeCanWriteToTheVault(t *testing.T) {
 	}
 	t.Skip("KNOWN BUG: an abort binds only once the vault has it, so a hold outlasts its 30 seconds")
 }
+
+func TestKnownEachAnalystMayQueueJobsWhateverTheNodesMemory(t *testing.T) {
+	c := newCluster(t, 1, locked())
+	c.memoryBytes, c.waitingElsewhere = 8<<20, 1_000_000
+	if c.await(c.begin(newJob("one more", 0, 0, 50))).Status == pb.Status_STATUS_QUEUE_FULL {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skip("KNOWN BUG: an analyst's first 100 waiting jobs are taken however full the node is")
+}
