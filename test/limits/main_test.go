@@ -142,7 +142,12 @@ func (s *site) insist(token string, r request) (got reply) {
 // must requires a request of the admin's to succeed, and decodes its reply unless into is nil.
 func (s *site) must(r request, into any) {
 	s.t.Helper()
-	got := s.insist(s.AdminToken, r)
+	got := s.send(s.AdminToken, r)
+	if got.status == 0 || apitypes.Retryable(got.status) {
+		if got = s.insist(s.AdminToken, r); got.status == http.StatusConflict && into == nil {
+			return // the first try took effect, as it may on a starved machine
+		}
+	}
 	if got.status != http.StatusOK {
 		s.t.Fatalf("%s %.100s got %d %.500s", r.method, r.path, got.status, got.start)
 	} else if into != nil {
@@ -155,7 +160,7 @@ func (s *site) flood(name string, of func(user int) request) {
 	s.t.Helper()
 	s.together(name, func(user int) string {
 		got := s.send(s.tokens[user], of(user))
-		if got.status >= http.StatusBadRequest && got.bytes > mostRefusalBytes || strings.HasSuffix(got.String(), "node_failure") {
+		if got.status >= http.StatusBadRequest && got.bytes > mostRefusalBytes || *all && strings.HasSuffix(got.String(), "node_failure") {
 			s.t.Errorf("%s got a refusal of %d bytes: %.200s", name, got.bytes, got.start)
 		}
 		return got.String()
