@@ -102,3 +102,8 @@ A pass now grants up to a quarter of the queue beyond those, and skips the searc
 
 Three nodes shared four busy cores, in one run each. After four minutes 81,000 jobs had been charged before, and 184,000 after. The leader's memory reached 2.3 GB of its 4, against 1.5.
 **That still misses five minutes for all.** Checking a sliced job takes about 45 µs and charging it 160, mostly in `slicing.appendJoined`, and nothing is charged while a pass ranks.
+
+## A burst can still pay and get 503
+
+A request waits for a paid answer until its `wait` ends, and for at least 8 s. Nothing refuses a job because those ahead of it will take longer than that. In one burst of 299 counts of 220,000 groups each, with no `wait`, on three nodes that shared four busy cores, 239 were answered, 49 got a free 429, and 11 paid and got 503 `finishing`.
+All 11 got their answers on a retry, and the day's spend was just that of the answers. With a quarter of the groups, none of 599 got 503. The clients retry by themselves, so this was left as it is.
