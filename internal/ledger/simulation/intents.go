@@ -9,9 +9,8 @@ import (
 )
 
 // useIntents lets a process write intents, and sweep them far more often than a real node does.
-// A timed run stands for generated IDs, which have none.
 func (p *process) useIntents() {
-	if p.vault == nil || p.timing != nil {
+	if p.vault == nil || p.timing != nil || !p.hasOwnIDs {
 		return
 	}
 	p.client.Intents.Vault = func(context.Context, time.Duration) (shipping.Files, func()) {

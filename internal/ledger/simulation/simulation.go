@@ -54,6 +54,7 @@ func Run(seed uint64, trace io.Writer) Report { return play(seed, trace, (*world
 func play(seed uint64, trace io.Writer, phases func(*world)) (report Report) {
 	w := newWorld(seed, trace, &report)
 	report.Counts = map[string]int{}
+	w.hasOwnIDs = seed%2 == 1
 	if seed%3 == 0 {
 		w.release = catalog.OldestPeer
 	}

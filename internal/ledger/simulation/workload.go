@@ -27,6 +27,9 @@ type workload struct {
 	// commandChance is the steward's share of all actions.
 	commandChance float64
 
+	// hasOwnIDs is false if the IDs stand for generated ones, whose jobs wait for no intent.
+	hasOwnIDs bool
+
 	ids         []*jobID
 	jobs        []*job
 	submissions []*submission
