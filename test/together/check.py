@@ -224,6 +224,10 @@ class Checker:
             self.tally["requests after a withdrawal"] += 1
             if knock["status"] in (200, 202):
                 self.broken("withdrawn_served", knock)
+        for load in self.events["unflagged"]:
+            self.tally["loads that stopped without --allow-fewer"] += "--allow-fewer" in load["said"]
+            if load["is_loaded"]:
+                self.broken("rows_removed_unasked", load)
         self.tally["jobs turned away at their quoted cost"] = len(missed := self.events["quote_missed"])
         if len(missed) > 1 or any(miss["available"] >= miss["request"]["rho"] for miss in missed):
             self.broken("wrong_refusal", missed)

@@ -160,7 +160,11 @@ def play(options: argparse.Namespace, folder: Path, seed: int) -> None:
             audit(session, studies.NAME)
             if has_vault:  # it fails unless the vault has all rows and answers
                 faults.await_health(excused=())
-                cluster.must("vault", "drill", "--config", cluster.config(0))
+                drill = "vault", "drill", "--config", cluster.config(0)
+                lacking = cluster.must(*drill).get("with_two_copies")
+                # A copy may have been on its way. Only long rounds demand all three.
+                if lacking and options.seconds and cluster.must(*drill).get("with_two_copies"):
+                    session.note("problem", what=f"{lacking} files are in only two of the three stores")
             faults.read_logs()
             read_security_log(session, analysts)
         except RuntimeError as error:

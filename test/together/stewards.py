@@ -95,20 +95,23 @@ class Steward:
         lines = [model.COLUMNS[table], *((abs(patient), *rest) for patient, *rest in sent)]  # see Outsider
         text = "".join(",".join(map(spell, line)) + "\n" for line in lines)
         flags = {"replace": ["--allow-fewer"], "append": ["--append", "--repeats", "skip"]}
-        self.change(
-            {
-                "kind": kind,
-                "table": table,
-                "source": self.name,
-                "from": first,
-                "to": last,
-                "rows": rows,
-                **more,
-            },
+        words = (
             *("load", self.dataset.name, self.session.write(text, ".csv"), "--table", table),
-            *("--source", self.name, "--max-loss", "100%", *flags.get(kind, ["--" + kind])),
+            *("--source", self.name, "--max-loss", "100%"),
             *(("--from", first, "--to", last) if first else ()),
         )
+        if kind == "replace" and self.surely_removes(table, sent, first, last) and random.random() < 0.5:
+            code, out, _ = self.attempt(*words)
+            self.session.note("unflagged", actor=self.name, is_loaded=not code, said=out)
+        change = {"kind": kind, "table": table, "source": self.name, "from": first, "to": last, "rows": rows}
+        self.change(change | more, *words, *flags.get(kind, ["--" + kind]))
+
+    def surely_removes(self, table: str, rows: list[Any], first: str, last: str) -> bool:
+        """At most about half of the patients are erased, so all of 40 once in ten billion times."""
+        if table not in ("visits", "labs"):
+            return False
+        lacked = {row[:2] for row in self.stored(table)} - {row[:2] for row in rows}
+        return len({patient for patient, day in lacked if first <= day <= last}) >= 40
 
     def stored(self, table: str) -> list[tuple]:
         return list(self.rows.parts[table, self.name].values())
