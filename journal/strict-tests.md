@@ -34,20 +34,21 @@ Every statistical test here has fixed seeds, so none fails by chance while the c
 | The three stores' simulation: 8 seeds for 12 | 64 passed. | Restored |
 | Half of the vault's seeds have an allowance, for three quarters. | | 60 seeds for 40, so as many have one. |
 | The simulation excuses jobs that need a project's returned budget. | 200 seeds passed without the excuse. | Kept. [The rule for outages](projects.md) holds such a job back, so the old check would fail a right system in some seed. |
-| A drill fails only if a file has one copy. | | Right for the command, since a writer can die before its third write, and it reports the count. After a store is refilled, `test/restore` now waits for that count to be 0. |
+| A drill fails only if a file has one copy. | | Right for the command, since a writer can die before its third write, and it reports the count. After a store is refilled, `test/restore` now waits for that count to be 0, and long rounds of `test/together` demand it. The short ones **still don't.** |
 | Four restores pass `--without-store`. | | Right, by reading: each lacks a store or has an old one, and `stores_test.go` demands the refusal without the flag. |
 | `moved_test.go` had no partition. | Passed | Restored, beside the kills. A retry may get the first answer's bytes, but no others. |
 | `ration bench` took a job of unknown outcome at its whole cost. | Wrong only if a load replaces rows during the run | Restored for all other runs. No test gives it such a job. |
 | **`test/together`** | | |
-| It always gave `--allow-fewer`. | | **Still weaker.** `TestHospitalsNightsAcrossANewYear` and the models in `upload` demand those stops. |
+| It always gave `--allow-fewer`. | | Half of the loads that surely remove rows are first sent without it, and must stop. Four rounds passed, with 37 such stops. |
 | It allows a former alarm. | | Right, by reading: the message is true, and passes only while a disk is emptied and no other alarm is up. |
 | A shared table after an erasure need only lie between two counts. | | Right, by reading: each day's table may be from before or after the erasure, so either end can occur. |
-| **Changed since 2a3c9f8f,** through a5ad564f | | |
+| **Changed since 2a3c9f8f,** through 0f04be12 | | |
 | Two tests of jobs that wait for an upgrade were deleted with the code for 0.5.0. | The gate stays for 0.6.0, and no test of the pipeline had it. | Replaced by `TestNoJobGetsTheWrongAnswerOfAnOlderSamplerDuringAnUpgrade`, which fails without the gate. |
 | `TestExactSharedTablesGiveWhatAScanGives` took its truth through the blend's own path. | Passed where no group of NULLs is hidden | Restored there |
 | `TestALargeExcerptFromBeforeAnUpgradeKeepsItsBytes` was deleted. | This release can't write such a record. | Right, by reading: a retry reads it as it reads a small excerpt. |
 | Four tests added `sex IS NOT NULL`, and the largest product is one facility smaller. | | Right: a key now has a group for NULL, which `stray_test.go` tests. |
 | Five tests of `test/restore` set `EndsBroken`. | | They skip only an audit that they never had. |
+| `neighbours_test.go` masks the security log's count, and the admin's requests for the status. | | Right, by reading: the test's own polling sets both, and all other lines are still compared. |
 | All the others | | As strict, by reading. They follow a mended behaviour, lost a gate for 0.5.0, moved, or gained checks. |
 
 ## Tests that had never been seen to fail
