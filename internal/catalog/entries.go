@@ -96,11 +96,13 @@ type entryLog struct {
 	recent   [][]byte // encoded, to save memory
 	bytes    int      // of recent
 	version  uint64   // of the last of recent
+	chain    chain
 }
 
 // with returns the log with one more entry. It appends in place, as View does.
 func (l entryLog) with(entry []byte) entryLog {
 	l.recent, l.bytes, l.version = append(l.recent, entry), l.bytes+len(entry), l.version+1
+	l.chain = l.chain.with(idOf(entry))
 	return l
 }
 

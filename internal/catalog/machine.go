@@ -31,6 +31,7 @@ type machine struct {
 	catalog   *Catalog
 	store     kv.Store
 	view      *View
+	chain     chain
 	changed   subjects
 	guarded   guardedSettings
 	whole     fileLists // of the entries that are not thin
@@ -70,7 +71,8 @@ func (c *Catalog) Machine(store kv.Store) replica.Machine {
 	for _, encoded := range store.Range([]byte{entryPrefix}, []byte{entryPrefix + 1}) {
 		replay(encoded)
 	}
-	m.differs = c.accept(entries)
+	shared := min(m.publishable(), c.View().Version)
+	m.differs = c.log().chain.contradicts(shared, m.chain.at(shared)) || c.accept(entries)
 	return m
 }
 
@@ -187,7 +189,7 @@ func (m *machine) append(entries []*catalogpb.Entry) (err error) {
 // advance moves on to the view that an entry has led to.
 func (m *machine) advance(entry *catalogpb.Entry, sizeBytes int, next *View) {
 	revoked := m.view.userRevokedBy(entry)
-	m.view = next
+	m.view, m.chain = next, m.chain.with(entry.Id)
 	m.changed.note(entry)
 	m.guarded.note(entry)
 	m.whole.note(next, entry, sizeBytes)

@@ -40,7 +40,7 @@ func (m *machine) passBarrier(proposal *catalogpb.Entry) *catalogpb.Outcome {
 	barrier := proposal.GetBarrier()
 	if barrier.Version > 1 {
 		own := m.store.Get(entryKey(barrier.Version))
-		if own == nil || !bytes.Equal(decodeEntry(own).Id, barrier.Id) {
+		if own == nil || !bytes.Equal(decodeEntry(own).Id, barrier.Id) || m.chain.contradicts(barrier.Version, barrier.Chain) {
 			return &catalogpb.Outcome{Id: proposal.Id, Code: CodeStale, Message: "the catalog has lost a change"}
 		}
 	}
@@ -49,8 +49,9 @@ func (m *machine) passBarrier(proposal *catalogpb.Entry) *catalogpb.Outcome {
 
 // submitBarrier returns nil once the group has shown that it has the copy's newest entry, and View has caught up.
 func (c *follower) submitBarrier() error {
-	known := c.log().last()
-	barrier := &catalogpb.Barrier{Version: known.Version, Id: known.Id}
+	log := c.log()
+	known := log.last()
+	barrier := &catalogpb.Barrier{Version: known.Version, Id: known.Id, Chain: log.chain.at(known.Version)}
 	_, err := c.submit(c.ctx, &catalogpb.Entry{Change: &catalogpb.Entry_Barrier{Barrier: barrier}}, decideTimeout)
 	if hasCode(err, CodeStale) { // the leader takes back only what its own copy has, and may never poll this node
 		c.announce(c.ctx, known.Version, c.View().Placement[Group])

@@ -255,7 +255,7 @@ func (c *follower) serve(ctx context.Context, from transport.NodeID, payload []b
 
 // fill gives an exchange the entries after a version, and anchors it on that version.
 func (l entryLog) fill(exchange *catalogpb.Exchange, version uint64, mostBytes int) (err error) {
-	exchange.AnchorVersion = version
+	exchange.AnchorVersion, exchange.AnchorChain = version, l.chain.at(version)
 	if exchange.AnchorId, err = l.idAt(version); err == nil {
 		exchange.Entries, err = l.after(version, mostBytes)
 	}
@@ -266,7 +266,7 @@ func (l entryLog) fill(exchange *catalogpb.Exchange, version uint64, mostBytes i
 // Copies can differ only after a rollback or a second founding, and must then never mix.
 func (c *localCopy) sharesHistory(exchange *catalogpb.Exchange) (bool, error) {
 	entries := c.log()
-	if exchange.AnchorVersion == 0 || exchange.AnchorVersion > entries.version {
+	if exchange.AnchorVersion == 0 || exchange.AnchorVersion > entries.version || entries.chain.contradicts(exchange.AnchorVersion, exchange.AnchorChain) {
 		return false, nil
 	}
 	id, err := entries.idAt(exchange.AnchorVersion)

@@ -257,3 +257,21 @@ func TestTheGroupTakesBackChangesFromANodeThatItsLeaderDoesNotPoll(t *testing.T)
 	must(t, cluster.Open(2).Confirm(t.Context()))
 	awaitCode(t, cluster.Catalog(1), token, "")
 }
+
+func TestAForkIsFoundThoughBothHistoriesEndInOneChange(t *testing.T) {
+	cluster := catalogtest.New(t, 2, 1, 1)
+	addUser(t, cluster.Catalog(2), "ada")
+	must(t, cluster.Catalog(2).ReportExposure(t.Context(), 1, 7))
+	cluster.Network.Isolate(2, true)
+	cluster.RollBack()
+	addUser(t, cluster.Catalog(1), "bob")
+	must(t, cluster.Catalog(1).ReportExposure(t.Context(), 1, 7))
+	cluster.Network.Isolate(2, false)
+	for returned := cluster.Catalog(2); !errors.Is(cluster.Stopped(2), catalog.ErrForked); time.Sleep(10 * time.Millisecond) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		err := returned.Confirm(ctx)
+		if cancel(); err == nil {
+			t.Fatalf("the group has confirmed a copy of another history, whose ada is %+v", returned.View().UserNamed("ada"))
+		}
+	}
+}

@@ -4602,6 +4602,7 @@ type Barrier struct {
 	// An entry that the proposer has. The barrier is refused if the group lacks it.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Id      []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Chain   uint64 `protobuf:"fixed64,3,opt,name=chain,proto3" json:"chain,omitempty"` // at that version: see chain
 	// The outcome waits until the vault has the barrier, which shows that no restore has replaced the group.
 	Shipped bool `protobuf:"varint,55,opt,name=shipped,proto3" json:"shipped,omitempty"`
 	// Set by the leader: the vault has this version, so it may reach the nodes' copies.
@@ -4652,6 +4653,13 @@ func (x *Barrier) GetId() []byte {
 		return x.Id
 	}
 	return nil
+}
+
+func (x *Barrier) GetChain() uint64 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
 }
 
 func (x *Barrier) GetShipped() bool {
@@ -5151,6 +5159,7 @@ type Exchange struct {
 	// the one before those that are sent, or else the last that both may have.
 	AnchorVersion uint64 `protobuf:"varint,4,opt,name=anchor_version,json=anchorVersion,proto3" json:"anchor_version,omitempty"`
 	AnchorId      []byte `protobuf:"bytes,5,opt,name=anchor_id,json=anchorId,proto3" json:"anchor_id,omitempty"`
+	AnchorChain   uint64 `protobuf:"fixed64,6,opt,name=anchor_chain,json=anchorChain,proto3" json:"anchor_chain,omitempty"` // see chain
 	// The hashes of tokens whose revocation is decided, and waits for the vault.
 	BarredTokens [][]byte `protobuf:"bytes,55,rep,name=barred_tokens,json=barredTokens,proto3" json:"barred_tokens,omitempty"`
 	// For each of those, the version at which its user was last revoked before.
@@ -5224,6 +5233,13 @@ func (x *Exchange) GetAnchorId() []byte {
 		return x.AnchorId
 	}
 	return nil
+}
+
+func (x *Exchange) GetAnchorChain() uint64 {
+	if x != nil {
+		return x.AnchorChain
+	}
+	return 0
 }
 
 func (x *Exchange) GetBarredTokens() [][]byte {
@@ -5638,10 +5654,11 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"unixMillis\"K\n" +
 	"\fRaiseRelease\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\rR\arelease\x12!\n" +
-	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"k\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"\x81\x01\n" +
 	"\aBarrier\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\fR\x02id\x12\x18\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
+	"\x05chain\x18\x03 \x01(\x06R\x05chain\x12\x18\n" +
 	"\ashipped\x187 \x01(\bR\ashipped\x12\x1c\n" +
 	"\tpublishes\x188 \x01(\x04R\tpublishes\"Q\n" +
 	"\aRestore\x12\x14\n" +
@@ -5672,14 +5689,15 @@ const file_internal_catalog_catalogpb_catalog_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04code\x18\x03 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\x9c\x02\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\xbf\x02\n" +
 	"\bExchange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12\"\n" +
 	"\n" +
 	"age_millis\x18\x03 \x01(\x03H\x00R\tageMillis\x88\x01\x01\x12%\n" +
 	"\x0eanchor_version\x18\x04 \x01(\x04R\ranchorVersion\x12\x1b\n" +
-	"\tanchor_id\x18\x05 \x01(\fR\banchorId\x12#\n" +
+	"\tanchor_id\x18\x05 \x01(\fR\banchorId\x12!\n" +
+	"\fanchor_chain\x18\x06 \x01(\x06R\vanchorChain\x12#\n" +
 	"\rbarred_tokens\x187 \x03(\fR\fbarredTokens\x12!\n" +
 	"\fbarred_after\x188 \x03(\x04R\vbarredAfter\x12\x1d\n" +
 	"\n" +
