@@ -39,16 +39,17 @@ Every statistical test here has fixed seeds, so none fails by chance while the c
 | `moved_test.go` had no partition. | Passed | Restored, beside the kills. A retry may get the first answer's bytes, but no others. |
 | `ration bench` took a job of unknown outcome at its whole cost. | Wrong only if a load replaces rows during the run | Restored for all other runs. No test gives it such a job. |
 | **`test/together`** | | |
-| It always gave `--allow-fewer`. | | Half of the loads that surely remove rows are first sent without it, and must stop. Four rounds passed, with 37 such stops. |
+| It always gave `--allow-fewer`. | | Half of the loads that surely remove rows are first sent without it, and must stop. Four short rounds and a long one passed, with 53 such stops. |
 | It allows a former alarm. | | Right, by reading: the message is true, and passes only while a disk is emptied and no other alarm is up. |
 | A shared table after an erasure need only lie between two counts. | | Right, by reading: each day's table may be from before or after the erasure, so either end can occur. |
-| **Changed since 2a3c9f8f,** through 0f04be12 | | |
+| **Changed since 2a3c9f8f,** through f053f2ad | | |
 | Two tests of jobs that wait for an upgrade were deleted with the code for 0.5.0. | The gate stays for 0.6.0, and no test of the pipeline had it. | Replaced by `TestNoJobGetsTheWrongAnswerOfAnOlderSamplerDuringAnUpgrade`, which fails without the gate. |
 | `TestExactSharedTablesGiveWhatAScanGives` took its truth through the blend's own path. | Passed where no group of NULLs is hidden | Restored there |
 | `TestALargeExcerptFromBeforeAnUpgradeKeepsItsBytes` was deleted. | This release can't write such a record. | Right, by reading: a retry reads it as it reads a small excerpt. |
 | Four tests added `sex IS NOT NULL`, and the largest product is one facility smaller. | | Right: a key now has a group for NULL, which `stray_test.go` tests. |
 | Five tests of `test/restore` set `EndsBroken`. | | They skip only an audit that they never had. |
 | `neighbours_test.go` masks the security log's count, and the admin's requests for the status. | | Right, by reading: the test's own polling sets both, and all other lines are still compared. |
+| `test/limits` counts `node_failure` and XX000 as faults only with `-all`, since 90b86931. | Not run | **Still weaker.** By its commit, a starved catalog upset that test. Giving such an error a code of its own would let the check return. |
 | All the others | | As strict, by reading. They follow a mended behaviour, lost a gate for 0.5.0, moved, or gained checks. |
 
 ## Tests that had never been seen to fail
