@@ -24,7 +24,7 @@ So the leader L must know, when it decides, that the snapshot's writer W **can n
 2. One of these was true before the second listing began:
    - **Fenced.** That record has an entry of L's own term.
    - **Given up.** L's own process began the snapshot, and ended it before it was ever in a draft.
-   - **Deposed.** Every voter of the group has answered L in L's term, and the group's members last changed before the record's head or the snapshot's own index.
+   - **Deposed.** Every voter of the group has answered L in L's term, and the last time that a node lost its vote was before the record's head or the snapshot's own index.
 3. Two listings show the same highest part, and L has led for 10 seconds between them. At most 250 ms are counted between two of its turns, so a pause does not count.
 4. After the second listing, its highest part is marked as an inner one, or is as large as 0.6.0 made only those. So the snapshot is unfinished, and no swap that names it is on its way.
 
@@ -36,12 +36,16 @@ Then W can't name it:
 - **Given up:** only the state of one term in one process can name a snapshot, and that state has dropped it.
 - **Deposed:** a replica answers in a later term only after it has dropped its own term's state. Its upload may still run to the end, but nobody is left to name it. That holds for release 0.6.0 too.
   Only answers in L's term count, and L has that term in one process only. Both halves of a joint configuration must answer. A learner has never led, since no voter is made a learner.
-  If W is no voter any more, it left at or before the last change of members. Then it wrote no snapshot of a higher index, and it leads with no log that has a later head.
+  If W's node has had a vote ever since, its present voter has answered L. That is W, or a replica that the node began after W had ended, since a node runs one replica of a group at a time.
+  Otherwise W left at or before the last change that took a node's vote. Then it wrote no snapshot of a higher index, and it leads with no log that has a later head.
 
-The last two need no write, and so work in a full vault. **The price:** if a dead leader's parts have filled the vault, the group waits until that node is back, or an operator makes room.
+The last two need no write, and so work in a full vault. **The price:** if a dead leader's parts have filled the vault, the group waits until that node is back, with any disk, or an operator makes room. If another node has taken its place by then, only the operator helps.
 
-"Deposed" takes Raft's own assumption, that each replica runs once. It fails if copies of *all* of a group's machines run beside the originals, and neither side has shipped an entry.
-It also can't see a removal that only release 0.6.0 applied, of a node that has been paused ever since. Both also need a vault that takes no write, and L paused just before its first deletion.
+The first rule counted every change of members. A tester then showed that one node which rejoins with an empty disk [kept a full vault full](bugs/lost-disk-keeps-a-full-vault-full.md).
+
+"Deposed" takes Raft's own assumption, that each node runs once. It fails if copies of *all* of a group's machines run beside the originals, and neither side has shipped an entry.
+It fails too if W's machine is only paused, while a second machine has been started as the same node with an empty disk.
+It also can't see a removal that only release 0.6.0 applied, of a node that has been paused ever since. All three also need a vault that takes no write, and L paused just before its first deletion.
 Otherwise W's listing of its parts fails, and it names nothing.
 
 ## What else was weighed
