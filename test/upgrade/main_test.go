@@ -44,6 +44,8 @@ type record struct {
 	Blocks                     map[string][]client.Block // by dataset, as the analyst sees them
 	Policy                     client.Policy             // of scarce
 	ExactRows                  [][]any
+	// HasStrayGroups says that its GROUP BY left no empty values out, so that those answers may be reused.
+	HasStrayGroups bool
 }
 
 type endedJob struct {

@@ -15,6 +15,7 @@ import (
 
 	"ration/client"
 	"ration/internal/apitypes"
+	"ration/internal/server/node"
 	"ration/internal/testing/clustertest"
 )
 
@@ -60,6 +61,7 @@ func checkCluster(t *testing.T, cluster *clustertest.Cluster) {
 	checkJobs(t, analyst, old)
 	checkBalances(t, analyst, old)
 	checkNewJobs(t, analyst, old)
+	checkReuse(t, analyst, old)
 	checkAWaitingJobRuns(t, cluster.Admin, old)
 	if receipts := cluster.Run("audit", "receipts", "visits"); !strings.Contains(receipts, `-reused"`) {
 		t.Error("the auditor is not shown the old release's free job")
@@ -89,12 +91,16 @@ func checkCatalog(t *testing.T, admin *client.Client, old record) {
 	}
 }
 
+func checkRetry(t *testing.T, analyst *client.Client, job endedJob) {
+	reply, err := analyst.SubmitRaw(t.Context(), job.ID, job.Request, 0)
+	if err != nil || reply.Status != job.Status || string(reply.Body) != job.Body {
+		t.Errorf("job %s got %d %s\nand now gets %d %s, %v", job.ID, job.Status, job.Body, reply.Status, reply.Body, err)
+	}
+}
+
 func checkJobs(t *testing.T, analyst *client.Client, old record) {
 	for _, job := range old.Ended {
-		reply, err := analyst.SubmitRaw(t.Context(), job.ID, job.Request, 0)
-		if err != nil || reply.Status != job.Status || string(reply.Body) != job.Body {
-			t.Errorf("job %s got %d %s\nand now gets %d %s, %v", job.ID, job.Status, job.Body, reply.Status, reply.Body, err)
-		}
+		checkRetry(t, analyst, job)
 	}
 	for _, paid := range old.Unfinished {
 		job, err := analyst.Submit(t.Context(), paid.ID, paid.Request, time.Minute)
@@ -141,17 +147,62 @@ func checkBalances(t *testing.T, analyst *client.Client, old record) {
 	}
 }
 
-// checkNewJobs shows that old blocks are scanned alike, and old releases found for reuse.
+// checkNewJobs shows that old blocks are scanned alike.
 func checkNewJobs(t *testing.T, analyst *client.Client, old record) {
 	exact, err := analyst.Query(t.Context(), exactQuery)
 	if clustertest.Must(t, err); exact.Reused || !bytes.Equal(encode(t, exact.Rows), encode(t, old.ExactRows)) {
 		t.Errorf("the blocks held %v\nand now give %s", old.ExactRows, exact.Raw)
 	}
 	clustertest.MustBeExact(t, exact.Raw)
-	again, err := analyst.Query(t.Context(), old.Ended[0].Request)
+}
+
+// checkReuse asks old questions under new IDs. Release 0.1.0 kept only grouped ones.
+func checkReuse(t *testing.T, analyst *client.Client, old record) {
+	grouped := old.Ended[0]
+	if old.HasStrayGroups {
+		mustReuse(t, analyst, grouped.Request)
+	} else {
+		clustertest.Await(t, func() error { // for the end of the upgrade
+			again, err := analyst.Query(t.Context(), grouped.Request)
+			if clustertest.Must(t, err); again.Reused {
+				return fmt.Errorf("an answer that may lack a group is still reused: %s", again.Raw)
+			}
+			return nil
+		})
+	}
+	checkRetry(t, analyst, grouped)
+
+	requests := map[string]client.JobRequest{}
+	for _, job := range old.Ended {
+		requests[job.ID] = job.Request
+	}
+	for _, job := range old.Unfinished {
+		requests[job.ID] = job.Request
+	}
+	if ungrouped, has := requests["unfinished-laplace"]; has {
+		mustReuse(t, analyst, ungrouped)
+	}
+}
+
+func mustReuse(t *testing.T, analyst *client.Client, request client.JobRequest) {
+	t.Helper()
+	again, err := analyst.Query(t.Context(), request)
 	if clustertest.Must(t, err); !again.Reused {
 		t.Errorf("an old question was paid for again: %s", again.Raw)
 	}
+}
+
+// While a node is down the upgrade can't finish, so GROUP BY has no stray groups yet, and its old answers still do.
+func TestEveryReleasesGroupedAnswerIsReusedUntilTheUpgradeEnds(t *testing.T) {
+	forEachRelease(t, visitsArchives, func(t *testing.T, path string) {
+		folder := t.TempDir()
+		unpack(t, path, folder)
+		cluster := clustertest.Start(t, clustertest.Options{CopyOf: os.DirFS(folder), Down: nodes, Configure: func(config *node.Config) {
+			config.NeverRolledBack = true // so that two nodes vote without the third
+		}})
+		old := readRecord(t, cluster)
+		mustReuse(t, cluster.Admin.WithToken(old.AnalystToken), old.Ended[0].Request)
+	})
 }
 
 // checkAWaitingJobRuns unlocks the cap, which has room for one of the waiting jobs.

@@ -53,7 +53,7 @@ func writeCluster(t *testing.T) string {
 		clustertest.Must(t, err)
 		return credential.Token
 	}
-	w := &writer{t: t, record: record{AnalystToken: addAnalyst("test-analyst"), RevokedToken: addAnalyst("test-revoked")}}
+	w := &writer{t: t, record: record{AnalystToken: addAnalyst("test-analyst"), RevokedToken: addAnalyst("test-revoked"), HasStrayGroups: true}}
 	w.analyst = cluster.Admin.WithToken(w.AnalystToken)
 	cluster.Run("user", "revoke", "test-revoked")
 	cluster.Run("dataset", "policy", "scarce", "--weight", "test-analyst=2", "--limit", "admin=0.5", "--reuse", "own")

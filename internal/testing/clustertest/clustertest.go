@@ -159,6 +159,8 @@ type Options struct {
 	Configure func(*node.Config)
 	// CopyOf, if set, is the folder of a stopped local cluster to carry on from.
 	CopyOf fs.FS
+	// Down, if set, is a node that does not start until Restart.
+	Down int
 	// TLS makes the cluster as "ration init" does, so clients must trust Cluster.Authority.
 	TLS bool
 	// Spares is how many of the last nodes of such a cluster are spares.
@@ -224,13 +226,17 @@ func Start(t testing.TB, options Options) *Cluster {
 	c.findProcesses()
 	var urls []string
 	for id, p := range c.processes {
-		c.Restart(id)
-		urls = append(urls, p.URL)
+		if id != options.Down {
+			c.Restart(id)
+			urls = append(urls, p.URL)
+		}
 	}
 	c.AdminToken = c.folder.AdminToken()
 	c.Admin = c.connect(urls)
 	for id := range c.processes {
-		c.AwaitServing(id)
+		if id != options.Down {
+			c.AwaitServing(id)
+		}
 	}
 	return c
 }
