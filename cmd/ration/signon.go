@@ -26,7 +26,7 @@ func newUserSignOn() *cobra.Command {
 	roles := flags.StringArray("role", nil, "`ROLE=GROUP` gives a role to the members of a group; may be repeated")
 	flags.StringVar(&settings.NameClaim, "name-claim", "", "the `claim` that new users are named after (default email)")
 	flags.StringVar(&settings.GroupsClaim, "groups-claim", "", "the `claim` that lists a person's groups (default groups)")
-	flags.BoolVar(&settings.NewUsers, "new-users", false, "accept that a new client ID may make a new user of everybody")
+	flags.BoolVar(&settings.NewUsers, "new-users", false, "accept that a new client ID may make a new user of everybody, even of the revoked if their name changes too")
 	off := flags.Bool("off", false, "accept no provider's tokens")
 	command.MarkFlagsRequiredTogether("issuer", "client-id", "role")
 	command.MarkFlagsMutuallyExclusive("issuer", "off")

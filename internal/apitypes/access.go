@@ -45,7 +45,7 @@ type SignOn struct {
 	NameClaim   string              `json:"name_claim,omitempty" doc:"The claim that a new user is named after. Default: email."`
 	GroupsClaim string              `json:"groups_claim,omitempty" doc:"Default: groups."`
 	Roles       map[string][]string `json:"roles,omitempty" doc:"For each role, the groups whose members have it."`
-	NewUsers    bool                `json:"new_users,omitempty" doc:"Accept that a new client ID may make a new user of everybody."`
+	NewUsers    bool                `json:"new_users,omitempty" doc:"Accept that a new client ID may make a new user of everybody, even of those who were revoked if their name changes too."`
 }
 
 // SignOnStart is what a browser needs to sign on. It is empty while single sign-on is off.

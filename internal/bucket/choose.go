@@ -30,9 +30,10 @@ type chooser struct {
 	// These count, by spanHash, the load's spans that repeat another feed's: in the last year, and so far in this one.
 	sharedBefore, shared map[uint64]int
 
-	reread     map[day.Day][]int // what Load.Reread has returned
-	departed   *departures       // nil unless this is a trial
-	lastRepeat uint64            // see weighRepeat
+	reread      map[day.Day][]int // what Load.Reread has returned
+	ownReserves map[uint32]row    // in a trial on a table of patients, the source's rows that wait
+	departed    *departures       // nil unless this is a trial
+	lastRepeat  uint64            // see weighRepeat
 
 	// Room that each day uses again:
 	sorter numberSorter

@@ -38,6 +38,9 @@ func (a *applier) storePatients(e *editor, before openDay, sent DayRows, numbers
 	contest := a.newContest(sent, slices.Concat(before, reserved))
 	shown, waiting := contest.settle(before), contest.settle(reserved)
 	numbers = contest.withoutLosers(numbers)
+	if a.tallies != nil && a.load.Source != 0 {
+		a.chooser.ownReserves = rowsOf(a.load.Source, reserved.joined())
+	}
 	shown, _ = a.chooser.choose(shown, sent, numbers, tally)
 	tally.Unsure += contest.undeleted
 	tally.Erased, tally.Repeated = tally.Erased-contest.losers.Len(), tally.Repeated+int64(contest.losers.Len())
@@ -89,10 +92,25 @@ func (a *applier) chooseReserves(before openDay, sent DayRows, numbers []uint32,
 	return after
 }
 
-// countUnlikeUnnamed counts a source's rows of a patient that would wait behind another, with no source. It goes by no key, since a merge changes those.
+// rowsOf returns a source's rows in a table of patients, by their patients' numbers.
+func rowsOf(source uint32, rows segment.Rows) map[uint32]row {
+	own := map[uint32]row{}
+	for position, number := range rows.Patients {
+		if at(rows.Sources, position) == source {
+			own[number] = row{rows: &rows, position: int32(position)}
+		}
+	}
+	return own
+}
+
+// countUnlikeUnnamed counts a source's rows of a patient that would wait behind another, with no source, and don't wait there already.
+// It goes by no key, since a merge changes those.
 func (c *chooser) countUnlikeUnnamed() (count int) {
 	for _, sent := range c.rivals {
-		if slices.ContainsFunc(c.visitColumns, func(column int) bool { return sent.value(column) != c.staying[0].value(column) }) {
+		differsFrom := func(stored row) bool {
+			return slices.ContainsFunc(c.visitColumns, func(column int) bool { return sent.value(column) != stored.value(column) })
+		}
+		if own, waits := c.ownReserves[sent.number()]; differsFrom(c.staying[0]) && (!waits || differsFrom(own)) {
 			count++
 		}
 	}

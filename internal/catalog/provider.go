@@ -45,7 +45,7 @@ func (p *Provider) rolesOf(user *User) (roles Roles) {
 func (c *Catalog) SetProvider(ctx context.Context, actor string, settings apitypes.SignOn, found Discovered) error {
 	if found.IsPairwise && !settings.NewUsers && c.View().hasUsersOfAnotherClient(settings) {
 		return refuse(CodeInvalid, "this provider may give each person another identity under a new client ID. They would all become new users, "+
-			"with new limits: keep the client ID, or give --new-users and then limit them again")
+			"with new limits, and a revoked person whose name is that identity would be let in: keep the client ID, or give --new-users and then revoke and limit them again")
 	}
 	change := &catalogpb.SetProvider{
 		Issuer: settings.Issuer, ClientId: settings.ClientID,

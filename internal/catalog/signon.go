@@ -107,11 +107,8 @@ func (c *Catalog) SignOn(ctx context.Context, claims *Claims) (*User, error) {
 func (c *Catalog) addSignedOn(ctx context.Context, claims *Claims) (err error) {
 	c.Refresh(ctx) // another node may have added them
 	hash := claims.hash()
-	names := []string{fmt.Sprintf("%x", hash[:16])}
-	if wish := cmp.Or(claims.name, claims.Subject); userName.MatchString(wish) && len(SignOnPrefix+wish+"-12345678") <= maxUserNameBytes {
-		names = []string{wish, fmt.Sprintf("%s-%x", wish, hash[:4]), names[0]}
-	}
-	for _, name := range names {
+	wish := claims.wish()
+	for _, name := range []string{wish, fmt.Sprintf("%s-%x", wish, hash[:4]), fmt.Sprintf("%x", hash[:16])} {
 		view := c.View()
 		if view.indexed(hash) != nil {
 			return nil
@@ -123,7 +120,7 @@ func (c *Catalog) addSignedOn(ctx context.Context, claims *Claims) (err error) {
 		change := &catalogpb.AddUser{
 			Name: SignOnPrefix + name, Roles: uint32(roles), Token: &catalogpb.Token{Hash: hash[:]}, Identity: claims.message(), Membership: claims.membership(),
 		}
-		if view.hasRevokedNamesake(SignOnPrefix + names[0]) {
+		if view.hasRevokedNamesake(SignOnPrefix+wish, claims.Subject) {
 			change.Token = nil // until an operator admits them
 		}
 		if _, err = c.commit(ctx, ClusterActor, &catalogpb.Entry{Change: &catalogpb.Entry_AddUser{AddUser: change}}); !hasCode(err, CodeUserExists) {
@@ -139,14 +136,24 @@ func (c *Catalog) addSignedOn(ctx context.Context, claims *Claims) (err error) {
 	return err
 }
 
+// wish returns the person's name at the provider, or its hash if no user can have that name. Neither depends on the issuer.
+func (c *Claims) wish() string {
+	name := cmp.Or(c.name, c.Subject)
+	if userName.MatchString(name) && len(SignOnPrefix+name+"-12345678") <= maxUserNameBytes {
+		return name
+	}
+	hash := sha512.Sum512_256([]byte(name))
+	return fmt.Sprintf("%x", hash[:16])
+}
+
 // suffixOfNamesake is what addSignedOn adds to a name that is taken.
 var suffixOfNamesake = regexp.MustCompile(`^(-[0-9a-f]{8})?$`)
 
-// hasRevokedNamesake reports whether a revoked user once wished for a name. A new issuer or client may give that person a new identity.
-func (v *access) hasRevokedNamesake(wish string) bool {
+// hasRevokedNamesake reports whether a revoked user once wished for a name, or has a subject. A new issuer or client may give that person a new identity.
+func (v *access) hasRevokedNamesake(wish, subject string) bool {
 	return slices.ContainsFunc(v.users, func(user *User) bool {
 		suffix, isAlike := strings.CutPrefix(user.Name, wish)
-		return isAlike && len(user.Tokens) == 0 && suffixOfNamesake.MatchString(suffix)
+		return len(user.Tokens) == 0 && (isAlike && suffixOfNamesake.MatchString(suffix) || user.Identity.Subject == subject)
 	})
 }
 

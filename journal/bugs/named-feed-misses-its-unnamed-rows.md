@@ -15,6 +15,10 @@ The other comparisons already kept it: repeats, keys, overlapping spans, rows th
 
 **Cost.** A second sender whose patients differ from the unnamed ones must say `--beside-unnamed`, as in every other table.
 
+**The first fix held a second hospital's folder every night,** as a tester of that fix found. It counted each row that differed from the unnamed one, also if the same row waited already, so that accepting one night did not help the next.
+Now only a row that is news counts. So a feed whose changes release 0.6.0 swallowed is not told of those, only of its next one.
+The stop also advised a flag that `ration source accept` lacks, and now says who gives which. `TestASecondSendersPatientsStopOnlyIfACommonOnesRowIsNews` shows it.
+
 **Not changed.** An unnamed row that itself waits behind a third source's is not compared. If that source's row goes, the unnamed one is shown first.
 
 **Tests.** `TestANamedFeedsChangeOfAPatientStopsUntilItsRowsAreHandedOver`, which follows the advice, and `TestANamedFeedFindsItsUnnamedRowUnderAMergedID`.

@@ -228,3 +228,20 @@ func TestARevokedPersonStaysOutUnderANewIssuer(t *testing.T) {
 	c.Run("user", "admit", users[len(users)-1].Name)
 	c.expect(provider.Token(provider.Claims("ada", "research"), oidctest.Claims{"iat": time.Now().Unix() + 1}), openQuery, "answered")
 }
+
+func TestARevokedPersonWhoseNameNoUserCanHaveStaysOutUnderANewIssuer(t *testing.T) {
+	t.Parallel()
+	c, provider := startWithProvider(t, 1)
+	token := func(subject, email string) string {
+		return provider.Token(provider.Claims(subject, "research"), oidctest.Claims{"email": email})
+	}
+	c.expect(token("1", "pat.o'brien@example.org"), openQuery, "answered")
+	users, err := c.Admin.Users(t.Context())
+	must(t, err)
+	c.Run("user", "revoke", users[len(users)-1].Name)
+	provider = oidctest.Start(t)
+	c.Run("user", "sign-on", "--issuer", provider.URL, "--client-id", oidctest.ClientID, "--role", "analyst=research")
+	c.expect(token("2", "pat.o'brien@example.org"), openQuery, "token_revoked")
+	c.expect(token("1", "pat.o'neill@example.org"), openQuery, "token_revoked")
+	c.expect(token("3", "sam.o'brien@example.org"), openQuery, "answered")
+}
