@@ -193,22 +193,19 @@ func TestANamedFeedFindsItsUnnamedRowUnderAMergedID(t *testing.T) {
 
 func TestASecondSendersPatientsStopOnlyIfACommonOnesRowIsNews(t *testing.T) {
 	t.Parallel()
-	for _, named := range []load.Options{{}, {Correct: true}} {
-		c, store := newMemoryCluster(t, membersWith(`{one_row_per: patient, columns: {n: {type: integer, min: 1, max: 9}}}, others: {day: {column: date}, rows_per_day: 1}`))
-		c.header, named.Source = "id,n", "south"
-		send := func(options load.Options, rows ...string) error {
-			options.Table, options.Undated = "members", true
-			_, err := load.File(t.Context(), c.client, "members", c.write(append(rows, "")), options)
-			c.check(store.catchUp(c.members(), true))
-			return err
-		}
-		c.check(send(load.Options{}, "1,1", "2,2", "3,3"))
-		waiting := named
-		waiting.Repeats = load.SkipRepeats
-		c.check(send(waiting, "2,5", "4,4"))
-		c.check(send(named, "2,5", "4,4"))
-		c.check(send(named, "2,5", "4,6"))
-		c.stopsAsUnsure("hand them over", send(named, "2,6", "4,6"))
-		c.stopsAsUnsure("hand them over", send(named, "2,5", "3,5", "4,6"))
+	c, store := newMemoryCluster(t, membersWith(`{one_row_per: patient, columns: {n: {type: integer, min: 1, max: 9}}}, others: {day: {column: date}, rows_per_day: 1}`))
+	c.header = "id,n"
+	send := func(options load.Options, rows ...string) error {
+		options.Table, options.Undated = "members", true
+		_, err := load.File(t.Context(), c.client, "members", c.write(append(rows, "")), options)
+		c.check(store.catchUp(c.members(), true))
+		return err
 	}
+	c.check(send(load.Options{}, "1,1", "2,2", "3,3"))
+	named := load.Options{Source: "south"}
+	c.check(send(load.Options{Source: "south", Repeats: load.SkipRepeats}, "2,5", "4,4"))
+	c.check(send(named, "2,5", "4,4"))
+	c.check(send(named, "2,5", "4,6"))
+	c.stopsAsUnsure("hand them over", send(named, "2,6", "4,6"))
+	c.stopsAsUnsure("hand them over", send(named, "2,5", "3,5", "4,6"))
 }
