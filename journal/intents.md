@@ -19,7 +19,7 @@ These hold once every node has release 7, in a cluster of several shards. Rules 
 
 0. **If every other shard has shipped a new job's claim, the job needs nothing more.** A home tries that first for a self-chosen ID, if there are at most eight shards and all are in reach. It gives up after half a second and three calls to the vault.
 1. **Otherwise write, then look.** The home turns the job back, and gives its node a *ticket*. The node writes an *intent* to the vault: a file whose name has the analyst, a keyed hash of the ID, the home and the ticket. It then lists that ID's intents, and sends the job again with the ticket and the homes that it found.
-2. **Each home that was found must log the job's claim,** before the job is logged. One that has another job under the ID refuses, which gives 409. One that is silent gives 503. If the vault does not answer, every shard counts as found, unless there is an allowance.
+2. **Each home that was found must log the job's claim,** before the job is logged. One that has another job under the ID refuses, which gives 409. One that is silent gives 503. If the vault does not answer, every shard counts as found, unless it is in an outage and there is an allowance. A node that has lost the vault first tries through the home's nodes.
 3. **Any job that goes ahead without its index writes an intent too.** A list that can't hear from some home adds the jobs of that home's intents.
 4. **A home *settles* on request.** It first draws a new ticket, and takes no older one from then on. It lets its running attempts end, and then waits until every other shard has *kept* the IDs of all its jobs. A shard has kept an ID once its vault has the entry, or with no vault once it is logged. It replies only after a new entry of its own is committed and shipped, which a deposed leader or a fenced group can't do. A new leader also draws a new ticket.
 5. **Intents are swept.** The catalog's leader lists them, has every home settle, and deletes those that it listed.

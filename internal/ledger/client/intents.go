@@ -17,6 +17,7 @@ import (
 
 	"ration/internal/apitypes"
 	"ration/internal/catalog"
+	"ration/internal/ledger"
 	"ration/internal/ledger/internal/pb"
 	"ration/internal/shipping"
 )
@@ -42,8 +43,12 @@ const (
 
 var settling = patience{outage: time.Second, total: 10 * time.Second}
 
-// A Vault returns the vault's files. Their calls fail in an outage, and after a limit other than zero. The caller must call done.
-type Vault func(ctx context.Context, limit time.Duration) (files shipping.Files, done func())
+// A Vault returns the vault's files. Their calls fail with ErrVaultIsOut in an outage, and otherwise after a limit other than zero.
+// A node that has lost the vault goes through the nodes of a shard. The caller must call done.
+type Vault func(ctx context.Context, shard int, limit time.Duration) (files shipping.Files, done func())
+
+// ErrVaultIsOut tells an outage of the vault from a call that failed or was slow.
+var ErrVaultIsOut = errors.New("the vault is out of reach")
 
 // Intents writes, reads and sweeps intents.
 type Intents struct {
@@ -103,11 +108,11 @@ var errRivalSilent = apitypes.Errorf(http.StatusServiceUnavailable, "no_majority
 // declare writes an intent, and returns the homes that must log the ID's claim before its job is logged.
 func (in *Intents) declare(ctx context.Context, home int, ticket uint64, job *pb.Job) (homes []uint32) {
 	host, shards, isOwnID := in.client.host, in.client.everyShard(), !apitypes.IsBound(job.Id)
-	mustBeSure, limit := isOwnID && host.View().Vault.Allowance == catalog.NoAllowance, briefPatience
-	if mustBeSure && !in.reachesAll() {
+	limit := briefPatience
+	if isOwnID && !in.reachesAll() {
 		limit = longPatience
 	}
-	files, done := in.Vault(ctx, limit)
+	files, done := in.Vault(ctx, home, limit)
 	defer done()
 	prefix := in.intentsFor(job.Claim.Analyst, job.Id)
 	err := files.Put(fmt.Sprintf("%s%d_%x", prefix, home, ticket), []byte(job.Id))
@@ -115,8 +120,10 @@ func (in *Intents) declare(ctx context.Context, home int, ticket uint64, job *pb
 	if err == nil && isOwnID {
 		names, err = files.List(prefix)
 	}
+	isAllowed := errors.Is(err, ErrVaultIsOut) && host.View().Vault.Allowance != catalog.NoAllowance
+	asksAll := err != nil && isOwnID && !isAllowed
 	for _, shard := range shards {
-		if shard != home && (err != nil && mustBeSure || slices.ContainsFunc(names, func(name string) bool { return in.homeIn(name) == shard })) {
+		if shard != home && (asksAll || slices.ContainsFunc(names, func(name string) bool { return in.homeIn(name) == shard })) {
 			homes = append(homes, uint32(shard))
 		}
 	}
@@ -128,7 +135,7 @@ func (in *Intents) Unlisted(ctx context.Context, user *catalog.User, homes []int
 	if !in.areInUse() {
 		return nil, nil
 	}
-	files, done := in.Vault(ctx, briefPatience)
+	files, done := in.Vault(ctx, ledger.IndexShard(user.ID, in.client.Shards()), briefPatience)
 	defer done()
 	names, err := files.List(intentsOf(user.ID))
 	if err != nil {
@@ -140,7 +147,7 @@ func (in *Intents) Unlisted(ctx context.Context, user *catalog.User, homes []int
 	_ = in.inParallel(ctx, len(found), func(i int) error { // the list says that it may be incomplete
 		id, _, err := files.Get(names[i])
 		home := uint32(in.homeIn(names[i]))
-		if len(id) > 0 && !slices.ContainsFunc(in.client.claimsOf(ctx, user, string(id)), func(claim *pb.Listing) bool { return claim.Home == home }) {
+		if len(id) > 0 && len(in.client.claimsOf(ctx, user, string(id))) == 0 { // or else it is listed, or lost its ID to one that is
 			found[i] = &pb.Listing{Id: string(id), Home: home}
 		}
 		return err
@@ -157,7 +164,7 @@ func (in *Intents) Sweep(ctx context.Context) error {
 	if !in.areInUse() || !in.reachesAll() {
 		return nil
 	}
-	files, done := in.Vault(ctx, 0)
+	files, done := in.Vault(ctx, 0, 0)
 	defer done()
 	names, err := files.List(intentsFolder)
 	if names = slices.DeleteFunc(names, func(name string) bool { return in.homeIn(name) < 0 }); len(names) == 0 {

@@ -2,9 +2,11 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"ration/internal/catalog"
+	"ration/internal/ledger/client"
 	"ration/internal/shipping"
 )
 
@@ -13,7 +15,7 @@ func (p *process) useIntents() {
 	if p.vault == nil || p.timing != nil || !p.hasOwnIDs {
 		return
 	}
-	p.client.Intents.Vault = func(context.Context, time.Duration) (shipping.Files, func()) {
+	p.client.Intents.Vault = func(context.Context, int, time.Duration) (shipping.Files, func()) {
 		return &intentFiles{vaultLink: vaultLink{p.node}}, func() {}
 	}
 	p.spawn(func(t *task) {
@@ -43,6 +45,7 @@ func (f *intentFiles) call(act func() error) error {
 	if t.sleep(f.between(0, slowest)); err != nil && f.about != nil {
 		f.about.lacksIntent = f.about.lacksIntent || f.hasAllowance
 		f.count("intents: a job misses the vault")
+		return errors.Join(client.ErrVaultIsOut, err)
 	}
 	return err
 }

@@ -52,7 +52,7 @@ func (b *bootCheck) run(ctx context.Context) {
 		isFenced := slices.ContainsFunc(host.Shipping(), func(s shipping.Status) bool { return s.Group == group && s.FenceLogged })
 		isBehind := false
 		if isFenced || b.awaitsCheck() {
-			found, _ := shipping.Read(groupFiles{ctx, b.node}, group) // the status reports an outage
+			found, _ := shipping.Read(b.node.groupFiles(ctx), group) // the status reports an outage
 			if isBehind = !b.node.catalog.View().HasAllOf(found.Record); !isBehind {
 				host.NoteBootChecked(boot)
 			}

@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"ration/internal/catalog"
+	"ration/internal/ledger/client"
 	"ration/internal/server/restore"
 	"ration/internal/shipping"
 	"ration/internal/vault"
@@ -13,13 +15,32 @@ import (
 // sweepInterval is the pause between two sweeps of intents. One that finds any costs each shard a write to the vault.
 const sweepInterval = 20 * time.Second
 
-// filesInReach is a client.Vault.
-func (l *vaultLink) filesInReach(ctx context.Context, limit time.Duration) (shipping.Files, func()) {
+// filesInReach fail at once in an outage.
+func (l *vaultLink) filesInReach(ctx context.Context) shipping.Files {
+	return restore.Files(ctx, vault.Finder(func(context.Context) (vault.Store, error) { return l, l.Outage() }))
+}
+
+// intentFiles is a client.Vault.
+func (n *node) intentFiles(ctx context.Context, shard int, limit time.Duration) (shipping.Files, func()) {
 	ctx, done := context.WithCancel(ctx)
 	if limit > 0 {
 		time.AfterFunc(limit, done) // a deadline would pass for the store's own delay, which sets the patience of later writes
 	}
-	return restore.Files(ctx, vault.Finder(func(context.Context) (vault.Store, error) { return l, l.Outage() })), done
+	return routedFiles(func(call fileCall) (fileReply, error) {
+		reply, err := call.makeOn(n.vault.filesInReach(ctx))
+		if err == nil || n.vault.Outage() == nil {
+			return reply, err
+		}
+		for _, peer := range n.catalog.View().Placement[catalog.ShardGroup(shard)] {
+			if peer == n.transport.Self() || !n.transport.Up(peer) {
+				continue
+			}
+			if reply, err := call.makeThrough(ctx, n.transport, peer); err == nil {
+				return reply, nil
+			}
+		}
+		return reply, errors.Join(client.ErrVaultIsOut, err)
+	}), done
 }
 
 func (n *node) intentSweeper(ctx context.Context) chore {

@@ -218,7 +218,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 		MayFound: n.mayFound, ConfirmWait: n.config.confirmWait(), Stalled: n.catalog.IsStalled,
 		Zone:     func(id replica.NodeID) string { return n.catalog.View().ZoneOf(id) },
 		Epoch:    func(group replica.GroupID) shipping.Epoch { return n.catalog.View().EpochOf(group) },
-		Vault:    func(ctx context.Context) shipping.Files { return groupFiles{ctx, n} },
+		Vault:    n.groupFiles,
 		HasVault: n.vault.Named, LacksVault: n.vault.cannotShip,
 		IsUpgraded: func() bool { return n.catalog.View().Allows(catalog.Release070) },
 		Transport:  n.transport, Machine: n.machine, Salvage: n.salvage, Report: n.reportExposure, Logger: n.logger,
@@ -234,7 +234,7 @@ func run(ctx context.Context, dir string, scanCores int, fault error) (err error
 	n.ledger, stopCalls = client.Connect(n.transport, n.catalog, n.host, n.leaders.Placement)
 	defer stopCalls()
 	n.ledger.Frozen, n.ledger.Fenced, n.ledger.MemoryBytes = n.survey.FrozenShards, n.shardIsFenced, size.MemoryBytes
-	n.ledger.IsLed, n.ledger.Intents.Vault = n.survey.HearsLeaderOf, n.vault.filesInReach
+	n.ledger.IsLed, n.ledger.Intents.Vault = n.survey.HearsLeaderOf, n.intentFiles
 	n.accounts, n.closings = account.New(n.catalog, n.ledger), &catalog.Closings{Catalog: n.catalog}
 	memory := scanning.NewMemory(blockMemory(n.config, size))
 	n.blocks = blockstore.New(blocksFolder, n.transport, n.catalog.View, n.logger)

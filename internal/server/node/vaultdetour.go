@@ -121,10 +121,15 @@ func (n *node) serveDetour(ctx context.Context, _ transport.NodeID, payload []by
 	if err := gob.NewDecoder(bytes.NewReader(payload)).Decode(&call); err != nil {
 		return nil, err
 	}
-	if !strings.HasPrefix(path.Clean(call.Name), "groups/") {
-		return nil, fmt.Errorf("%q is no part of a group's log", call.Name)
+	files := restore.Files(ctx, n.vault)
+	switch folder, _, _ := strings.Cut(path.Clean(call.Name), "/"); folder {
+	case "groups":
+	case "ids":
+		files = n.vault.filesInReach(ctx)
+	default:
+		return nil, fmt.Errorf("%q is no intent, and no part of a group's log", call.Name)
 	}
-	reply, err := call.makeOn(restore.Files(ctx, n.vault))
+	reply, err := call.makeOn(files)
 	if reply.KnownError = 1 + slices.IndexFunc(knownFileErrors, func(known error) bool { return errors.Is(err, known) }); reply.KnownError > 0 {
 		err = nil
 	}
@@ -137,56 +142,62 @@ func encodeGob(value any) []byte {
 	return encoded.Bytes()
 }
 
-// groupFiles are the shipping.Files of a node's replicas.
-type groupFiles struct {
-	ctx  context.Context
-	node *node
-}
-
-func (f groupFiles) make(call fileCall) (reply fileReply, _ error) {
-	route := f.node.vault.route.Load()
-	ctx, cancel := context.WithCancel(f.ctx)
-	defer cancel()
-	defer context.AfterFunc(route.ctx, cancel)()
-	if route.through == 0 {
-		return call.makeOn(restore.Files(ctx, f.node.vault))
-	}
-	defer time.AfterFunc(detourTimeout, cancel).Stop()
-	encoded, err := f.node.transport.Call(ctx, route.through, transport.VaultDetour, encodeGob(call))
+// makeThrough has another node make a call.
+func (c fileCall) makeThrough(ctx context.Context, network *transport.Transport, node transport.NodeID) (reply fileReply, _ error) {
+	encoded, err := network.Call(ctx, node, transport.VaultDetour, encodeGob(c))
 	if err == nil {
 		err = gob.NewDecoder(bytes.NewReader(encoded)).Decode(&reply)
 	}
 	if reply.KnownError > 0 {
 		err = knownFileErrors[reply.KnownError-1]
 	}
-	if err != nil {
-		route.failed.Store(true)
-	}
 	return reply, err
 }
 
-func (f groupFiles) Get(name string) ([]byte, string, error) {
-	reply, err := f.make(fileCall{Method: "Get", Name: name})
+// groupFiles returns the shipping.Files of the node's replicas.
+func (n *node) groupFiles(ctx context.Context) shipping.Files {
+	return routedFiles(func(call fileCall) (fileReply, error) {
+		route := n.vault.route.Load()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(route.ctx, cancel)()
+		if route.through == 0 {
+			return call.makeOn(restore.Files(ctx, n.vault))
+		}
+		defer time.AfterFunc(detourTimeout, cancel).Stop()
+		reply, err := call.makeThrough(ctx, n.transport, route.through)
+		if err != nil {
+			route.failed.Store(true)
+		}
+		return reply, err
+	})
+}
+
+// routedFiles are shipping.Files whose calls a function makes.
+type routedFiles func(fileCall) (fileReply, error)
+
+func (f routedFiles) Get(name string) ([]byte, string, error) {
+	reply, err := f(fileCall{Method: "Get", Name: name})
 	return reply.Data, reply.Tag, err
 }
 
-func (f groupFiles) Put(name string, data []byte) error {
-	_, err := f.make(fileCall{Method: "Put", Name: name, Data: data})
+func (f routedFiles) Put(name string, data []byte) error {
+	_, err := f(fileCall{Method: "Put", Name: name, Data: data})
 	return err
 }
 
-func (f groupFiles) Swap(name, old string, data []byte) (string, error) {
+func (f routedFiles) Swap(name, old string, data []byte) (string, error) {
 	defer timeline.Log("vault", time.Now())
-	reply, err := f.make(fileCall{Method: "Swap", Name: name, Tag: old, Data: data})
+	reply, err := f(fileCall{Method: "Swap", Name: name, Tag: old, Data: data})
 	return reply.Tag, err
 }
 
-func (f groupFiles) List(prefix string) ([]string, error) {
-	reply, err := f.make(fileCall{Method: "List", Name: prefix})
+func (f routedFiles) List(prefix string) ([]string, error) {
+	reply, err := f(fileCall{Method: "List", Name: prefix})
 	return reply.Names, err
 }
 
-func (f groupFiles) Delete(name string) error {
-	_, err := f.make(fileCall{Method: "Delete", Name: name})
+func (f routedFiles) Delete(name string) error {
+	_, err := f(fileCall{Method: "Delete", Name: name})
 	return err
 }
