@@ -1,9 +1,9 @@
-"""A user is revoked in an outage of the vault, and every node refuses the token. All nodes are then killed, and
-started once the vault is back. The user's waiting jobs are charged.
+"""A user is revoked in an outage of the vault, and every node refuses the token. All nodes are then killed,
+and started once the vault is back. The user's waiting jobs are charged.
 
-Likely cause: the shard, whose nodes are not the catalog's, runs a pass before its node has heard from the catalog
-again. journal/bugs/revoked-users-job-pays-in-an-outage.md has the reason.
-It is a race, so the case has three tries. In the control no node restarts.
+Likely cause: the shard, whose nodes are not the catalog's, runs a pass before its node has heard from the
+catalog again. journal/bugs/revoked-users-job-pays-in-an-outage.md has the reason. It is a race, so the case
+has three tries. In the control no node restarts.
 """
 
 # known: racy

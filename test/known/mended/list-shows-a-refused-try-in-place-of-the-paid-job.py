@@ -1,9 +1,10 @@
-"""Two requests race for one self-chosen ID, with 12 shards. One is answered, and the other gets 409. Then the loser's
-home goes down, within the 20 s before a sweep. While it is down, the list shows the paid job as `unavailable`,
-though its home and index are up and GET gives its answer. If the job is on a later page, it is listed twice.
+"""Two requests race for one self-chosen ID, with 12 shards. One is answered, and the other gets 409. Then
+the loser's home goes down, within the 20 s before a sweep. While it is down, the list shows the paid job as
+`unavailable`, though its home and index are up and GET gives its answer. If the job is on a later page, it
+is listed twice.
 
-Cause: Unlisted in internal/ledger/client/intents.go adds an intent if the index has no claim *for that home*, even
-if it has one for another. List then drops the index's entry as a repeat.
+Cause: Unlisted in internal/ledger/client/intents.go adds an intent if the index has no claim *for that
+home*, even if it has one for another. List then drops the index's entry as a repeat.
 
 In the control the second request is sent a second after the first.
 """
@@ -46,5 +47,5 @@ for token in users:
 assert states
 verdict(
     set(states) == {"answered"},
-    f"of {len(states)} jobs whose answers GET gives, the list calls {states.count('unavailable')} unavailable",
+    f"of {len(states)} jobs that GET answers, the list calls {states.count('unavailable')} unavailable",
 )

@@ -1,9 +1,10 @@
-"""One node has lost its way to the vault, and a shard that the job does not need has no majority. That node gives
-every new job with a self-chosen ID 503, for as long as this lasts, though the vault, the job's shard and its index
-are well. It stays ready, so a balancer keeps it. Release 0.6.0 answers those jobs.
+"""One node has lost its way to the vault, and a shard that the job does not need has no majority. That node
+gives every new job with a self-chosen ID 503, for as long as this lasts, though the vault, the job's shard
+and its index are well. It stays ready, so a balancer keeps it. Release 0.6.0 answers those jobs.
 
-Cause: declare in internal/ledger/client/intents.go writes the intent from the node that took the request. If that
-fails, every shard counts as found. The job's home, which reaches the vault, is not asked to write it.
+Cause: declare in internal/ledger/client/intents.go writes the intent from the node that took the request.
+If that fails, every shard counts as found. The job's home, which reaches the vault, is not asked to write
+it.
 
 In the control the node keeps its way to the vault.
 """

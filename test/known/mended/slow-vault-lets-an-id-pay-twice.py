@@ -1,11 +1,12 @@
 """With an allowance, one self-chosen ID pays for two requests though the vault is never in an outage.
 
-As mended/id-names-two-requests-beside-a-vault.py, but the vault has the allowance `unlocked`, and while the second
-request is sent its store takes 1.1 s a call. That is no outage (1 s of failures, or 3 of silence), and the first
-request's intent is in the vault.
+As mended/id-names-two-requests-beside-a-vault.py, but the vault has the allowance `unlocked`, and while the
+second request is sent its store takes 1.1 s a call. That is no outage (1 s of failures, or 3 of silence),
+and the first request's intent is in the vault.
 
-Cause: declare in internal/ledger/client/intents.go gives the write and the listing 2 s together (briefPatience).
-With an allowance, any error then counts as "no other home", whether or not the vault is in an outage.
+Cause: declare in internal/ledger/client/intents.go gives the write and the listing 2 s together
+(briefPatience). With an allowance, any error then counts as "no other home", whether or not the vault is in
+an outage.
 
 In the control the store is not slowed.
 """
@@ -45,5 +46,6 @@ first = spend(cluster, ann, "report", DAY_OF_SHARD_0, index[0])
 second = cluster.decided_job(ann, "report", COUNT, DAY_OF_SHARD_1, DAY_OF_SHARD_1, other[0], rho=0.5)
 verdict(
     again[0] in (409, 503) and second[0] == 409,
-    f"the same ID for another day gets {again[0]} ({outage}). Afterwards its requests have paid {charged(first)} and {charged(second)}",
+    f"the same ID for another day gets {again[0]} ({outage})."
+    f" Afterwards its requests have paid {charged(first)} and {charged(second)}",
 )
