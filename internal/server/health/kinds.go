@@ -20,7 +20,7 @@ var (
 	nodeDown         = Kind{"node_down", Blocks | Replicas, `start it, or replace it with "ration cluster replace"`}
 	nodeNotReady     = Kind{"node_not_ready", Blocks | Replicas, `mount or repair its disk, and run "ration disk new" there if that is new; a node that is only starting or stopping needs nothing`}
 	nodeBehind       = Kind{"node_behind", Blocks | Replicas, "if this lasts, check its network to the catalog's nodes"}
-	nodeShutOut      = Kind{"node_shut_out", Nothing, `if this lasts, restart that node, and follow what its log says`}
+	nodeShutOut      = Kind{"node_shut_out", Nothing, `if this lasts, stop that node, empty its data_dir, start it, and run "ration disk new" there`}
 	nodeSlow         = Kind{"node_slow", Nothing, "check its processor's quota, and its disk"}
 	diskHangs        = Kind{"disk_hangs", Replicas, "check its disk of rows"}
 	nodeChecking     = Kind{"node_checking", Replicas, wait}

@@ -114,10 +114,12 @@ type vaultLink struct {
 	route      atomic.Pointer[vaultRoute]
 	// These are set from when this node, as the catalog's leader, finds a file missing or damaged, until it is put back.
 	lacksRows, lacksAnswers atomic.Bool
-	hasStrayRows            atomic.Bool           // until the next tidying begins
-	comparison              owedComparison        // of three stores, until it is safe
-	catchUpFault            atomic.Pointer[error] // of this node's last try, as the catalog's leader
-	scrubs                  scrubs
+	// listingFault is set while the listing of rows has failed for longer than its interval.
+	listingFault atomic.Pointer[error]
+	hasStrayRows atomic.Bool           // until the next tidying begins
+	comparison   owedComparison        // of three stores, until it is safe
+	catchUpFault atomic.Pointer[error] // of this node's last try, as the catalog's leader
+	scrubs       scrubs
 }
 
 type openedVault struct {

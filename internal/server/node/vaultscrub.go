@@ -58,16 +58,25 @@ func (n *node) scrubRows(ctx context.Context, after string, mostBytes int64) (va
 // rowLister has segmentTidier put back the files that are missing or damaged, and delete those that arrived after their deletion.
 func (n *node) rowLister() lister {
 	const pausesPerListing = 20
-	watch, listedAt := n.segments.NewVaultWatch(), time.Now()
+	watch, listedAt, hasFailed := n.segments.NewVaultWatch(), time.Now(), false
 	return func(ctx context.Context, view *catalog.View, lastListing time.Duration) error {
-		if time.Since(listedAt) < max(vault.ScrubInterval, pausesPerListing*lastListing) {
+		interval := vault.ScrubInterval
+		if n.vault.listingFault.Load() != nil {
+			interval = tidyRetryInterval
+		}
+		if time.Since(listedAt) < max(interval, pausesPerListing*lastListing) {
 			return nil
 		}
 		lacks, err := watch.LacksFiles(vault.Scrubbing(ctx))
 		if watch.FoundStray {
 			n.vault.hasStrayRows.Store(true)
 		}
-		watch.FoundStray, listedAt = false, time.Now()
+		if err == nil {
+			n.vault.listingFault.Store(nil)
+		} else if hasFailed {
+			n.vault.listingFault.Store(&err)
+		}
+		watch.FoundStray, listedAt, hasFailed = false, time.Now(), err != nil
 		if err == nil && !view.Vault.Backfilling {
 			n.vault.lacksRows.Store(lacks)
 		}

@@ -40,6 +40,9 @@ func (n *node) reportVault() (r health.VaultReport) {
 	}
 	if leads {
 		r.Overdue = n.vault.scrubs.overdue()
+		if fault := n.vault.listingFault.Load(); fault != nil && r.Fault == "" {
+			r.ListingFault = segmentstore.WithoutNames(*fault).Error()
+		}
 	}
 	if opened := n.vault.current(); opened.err == nil {
 		r.Stores = opened.vault.Stores()
