@@ -822,7 +822,7 @@ type Progress struct {
 	Noted *Note `protobuf:"bytes,3,opt,name=noted,proto3" json:"noted,omitempty"`
 	// The fence of the last note, if it had one.
 	Fence string `protobuf:"bytes,4,opt,name=fence,proto3" json:"fence,omitempty"`
-	// The index of the last entry that changed the group's members. Releases up to 0.6.0 don't advance it.
+	// The index of the last entry that left a node without its vote. Releases up to 0.6.0 don't advance it.
 	Regrouped     uint64 `protobuf:"varint,5,opt,name=regrouped,proto3" json:"regrouped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -32,7 +32,7 @@ type sweeps struct {
 // Unrivalled tells a leader that every voter of its group has answered it in its term.
 func (s *Shipper) Unrivalled() { s.leader.isUnrivalled = true }
 
-// Regroup takes the index of an entry that has changed the group's members.
+// Regroup takes the index of an entry that has left one of the group's nodes without its vote.
 func (s *Shipper) Regroup(index uint64) { s.history.Regrouped = index }
 
 func (l *leader) hasFencedOthers() bool { return l.known.GetHead().GetIndex() > l.inherited }

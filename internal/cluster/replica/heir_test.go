@@ -34,7 +34,7 @@ func TestAMachineLearnsWhenEveryVoterFollowsIt(t *testing.T) {
 	t.Parallel()
 	var told heirs
 	c := startCounters(t, replicatest.Options{
-		Nodes: 3, Placement: replica.Placement{0: {1, 2, 3}},
+		Nodes: 4, Placement: replica.Placement{0: {1, 2, 3}},
 		Configure: func(_ *replicatest.Node, config *replica.Config) {
 			build := config.Machine
 			config.Machine = func(group replica.GroupID, store kv.Store) replica.Machine {
@@ -56,5 +56,9 @@ func TestAMachineLearnsWhenEveryVoterFollowsIt(t *testing.T) {
 
 	before := c.Leader(0).Applied
 	c.reinstall(3)
-	replicatest.Eventually(t, "a change of members", func() bool { return told.regrouped.Load() > before })
+	if told.regrouped.Load() > before {
+		t.Error("a node that came back with an empty disk counts as having lost its vote")
+	}
+	c.SetPlacement(replica.Placement{0: {1, 2, 4}})
+	replicatest.Eventually(t, "a node to lose its vote", func() bool { return told.regrouped.Load() > before })
 }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -96,8 +97,9 @@ func (r *replica) applyMembership(data []byte) {
 	if err := proto.Unmarshal(data, change); err != nil {
 		panic(err) // it was encoded by a leader, and has passed its checksum
 	}
+	before := r.members
 	r.members = r.raft.ApplyConfChange(change)
-	if machine, isHeir := r.machine.(Heir); isHeir {
+	if machine, isHeir := r.machine.(Heir); isHeir && takesNodesVote(before, r.members) {
 		machine.Regroup(r.applied)
 	}
 	if r.leadership != nil {
@@ -107,6 +109,16 @@ func (r *replica) applyMembership(data []byte) {
 	// that may since have deleted themselves.
 	r.unsavedChanges++
 	r.append(raftlog.Write{Group: r.log, HardState: r.hardState()}, func() {}, func() { r.unsavedChanges-- })
+}
+
+// takesNodesVote reports whether some node has a voter before a change of members, and none after it.
+func takesNodesVote(before, after *pb.ConfState) bool {
+	voters := func(members *pb.ConfState) []uint64 {
+		return slices.Concat(members.GetVoters(), members.GetVotersOutgoing())
+	}
+	return slices.ContainsFunc(voters(before), func(old uint64) bool {
+		return !slices.ContainsFunc(voters(after), func(id uint64) bool { return nodeOf(id) == nodeOf(old) })
+	})
 }
 
 func (r *replica) savepointIfDue(ticked bool) {

@@ -55,7 +55,7 @@ type Stayer interface {
 type Heir interface {
 	// Unrivalled is called while leading, at each tick once every voter has answered in this term.
 	Unrivalled()
-	// Regroup is given the index of each entry that changes the members, in order with Apply.
+	// Regroup is given the index of each entry that leaves a node without its vote, in order with Apply.
 	Regroup(index uint64)
 }
 
