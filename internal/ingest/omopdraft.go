@@ -86,7 +86,7 @@ func findOMOPFiles(folder string, note func(string)) (map[string]string, error) 
 }
 
 func omopText(tables []*survey, files map[string]string, options DraftOptions) []byte {
-	unit, sharedIDs := fitOMOP(tables, options.Note), sharedOMOPIDs(tables)
+	unit := fitOMOP(tables, options.Note)
 	text := fmt.Appendf(nil, `# A draft for an OMOP database. The cap and the limits can't be changed once the dataset exists.
 # The limits and bounds are round numbers that keep nearly all of the rows. A schema is public.
 name: omop
@@ -114,9 +114,7 @@ unit: {column: %s, days_per_year: %d, burst: %d, patient_share: 0.5%s}
 					declaration += ", domain: " + c.domain
 				}
 			case omop.ID:
-				if declaration = idType + c.ids.missingText(); slices.Contains(sharedIDs, c.Name) {
-					declaration += ", shared: true"
-				}
+				declaration = idType + idSettings(tables, &c.ids, c.Name)
 			default:
 				declaration = c.fit(s.Name, s.rows, options.Note).declaration(c.Kind)
 			}

@@ -214,11 +214,11 @@ func TestAnOMOPDraftBoundsWhatItsLimitsDropTogether(t *testing.T) {
 
 func TestAnOMOPDraftLoadsItsOwnVisitIDs(t *testing.T) {
 	for want, visitOf := range map[string]func(patient, row int) string{
-		"{type: id, nullable":                      func(patient, row int) string { return fmt.Sprint(3*(patient-1) + row) },
-		`{type: id, missing: ["0"], nullable`:      func(patient, row int) string { return fmt.Sprint(min(1, row) * (3*patient + row)) },
-		`{type: id, missing: ["-1.0"], nullable`:   func(patient, row int) string { return fmt.Sprintf("%d.0", min(1, row)*(3*patient+row)-1) },
-		"{type: id, shared: true, nullable":        func(_, row int) string { return fmt.Sprint(row + 1) },
-		`{type: id, missing: ["0"], shared: true,`: func(_, row int) string { return fmt.Sprint(row) },
+		"{type: id, nullable":                    func(patient, row int) string { return fmt.Sprint(3*(patient-1) + row) },
+		`{type: id, missing: ["0"], nullable`:    func(patient, row int) string { return fmt.Sprint(min(1, row) * (3*patient + row)) },
+		`{type: id, missing: ["-1.0"], nullable`: func(patient, row int) string { return fmt.Sprintf("%d.0", min(1, row)*(3*patient+row)-1) },
+		"{type: id, shared: true, nullable":      func(_, row int) string { return fmt.Sprint(row + 1) },
+		"{type: id, shared: true,":               func(_, row int) string { return fmt.Sprint(row) },
 	} {
 		conditions := "condition_occurrence_id,person_id,condition_start_date,visit_occurrence_id\n"
 		for row := range 150 {
@@ -231,6 +231,33 @@ func TestAnOMOPDraftLoadsItsOwnVisitIDs(t *testing.T) {
 		drafted, _ := schema.ParseDataset([]byte(text))
 		if _, _, err := readDays(drafted.Table("condition_occurrence"), write(t, conditions), Options{Days: december}); err != nil {
 			t.Errorf("%s: %v", want, err)
+		}
+	}
+}
+
+func TestAnOMOPDraftKeepsAVisitIDThatTheVisitsHave(t *testing.T) {
+	for _, test := range []struct {
+		firstVisit, firstNamed, visitsEach int
+		isMissing                          bool
+	}{{0, 0, 3, false}, {0, 0, 1, false}, {1, 0, 3, true}} {
+		visits := "visit_occurrence_id,person_id,visit_start_date,visit_end_date\n"
+		conditions := "condition_occurrence_id,person_id,condition_start_date,visit_occurrence_id\n"
+		for row := range 150 {
+			patient, nth := 1+row/test.visitsEach, row%test.visitsEach
+			visits += fmt.Sprintf("%d,%d,2026-12-01,2026-12-01\n", test.firstVisit+nth, patient)
+			conditions += fmt.Sprintf("%d,%d,2026-12-01,%d\n", row+1, patient, test.firstNamed+nth)
+		}
+		text, _, err := draftOMOP(t, map[string]string{
+			"person.csv": "person_id,year_of_birth\n1,1970\n", "visit_occurrence.csv": visits, "condition_occurrence.csv": conditions,
+		})
+		if err != nil || strings.Contains(text, `missing: ["0"]`) != test.isMissing {
+			t.Fatalf("%+v: got %v, and\n%s", test, err, text)
+		}
+		drafted, _ := schema.ParseDataset([]byte(text))
+		for table, rows := range map[string]string{"visit_occurrence": visits, "condition_occurrence": conditions} {
+			if _, _, err := readDays(drafted.Table(table), write(t, rows), Options{Days: december}); err != nil {
+				t.Errorf("%+v, %s: %v", test, table, err)
+			}
 		}
 	}
 }

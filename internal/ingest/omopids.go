@@ -34,29 +34,51 @@ func (s *surveyedIDs) merge(other *surveyedIDs) {
 	}
 }
 
-// missingText returns the setting missing, or "". One patient's visit may well have the number 0.
-func (s *surveyedIDs) missingText() string {
+// idSettings returns what one table's column of IDs must declare, in the light of all tables.
+func idSettings(tables []*survey, column *surveyedIDs, name string) (text string) {
+	keys, isShared := findOMOPID(tables, name)
 	var missing []string
-	for i, text := range noIDs {
-		if !s.withNoID[i].isFew() {
-			missing = append(missing, fmt.Sprintf("%q", text))
+	for i, spelling := range noIDs {
+		isReal := isShared && spelling[0] == '0' // with no table of its own, a number within a patient may well start there
+		if keys != nil {
+			isReal = keys.isCommon(spelling)
+			isShared = isShared || isReal
+		}
+		if !isReal && !column.withNoID[i].isFew() { // one patient's visit may well have the number 0
+			missing = append(missing, fmt.Sprintf("%q", spelling))
 		}
 	}
-	if missing == nil {
-		return ""
+	if missing != nil {
+		text = ", missing: [" + strings.Join(missing, ", ") + "]"
 	}
-	return ", missing: [" + strings.Join(missing, ", ") + "]"
+	if isShared {
+		text += ", shared: true"
+	}
+	return text
 }
 
-// sharedOMOPIDs names the IDs that several patients have in some table, as when each one's visits are numbered from 1.
-func sharedOMOPIDs(tables []*survey) (names []string) {
+// isCommon reports whether many patients have one of noIDs, in either spelling.
+func (s *surveyedIDs) isCommon(spelling string) bool {
+	whole := slices.Index(noIDs[:], strings.TrimSuffix(spelling, ".0"))
+	return !s.withNoID[whole].isFew() || !s.withNoID[whole+1].isFew()
+}
+
+// findOMOPID returns an ID's values in the table whose key it is, or nil. It also reports whether several patients
+// have the same one in some table, as when each one's visits are numbered from 1.
+func findOMOPID(tables []*survey, name string) (keys *surveyedIDs, isShared bool) {
 	for _, s := range tables {
 		for _, c := range s.columns {
-			isKeyWithinPatient := c.Name == s.Key && s.key == keyWithinPatient // which a load allows
+			if c.Name != name {
+				continue
+			}
+			if name == s.Key {
+				keys = &c.ids
+			}
+			isKeyWithinPatient := name == s.Key && s.key == keyWithinPatient // which a load allows
 			if others := &c.ids.others; !isKeyWithinPatient && (others[0].sharing(int64(s.rows)) != nil || others[1].sharing(int64(s.rows)) != nil) {
-				names = append(names, c.Name)
+				isShared = true
 			}
 		}
 	}
-	return names
+	return keys, isShared
 }

@@ -8,6 +8,9 @@
 
 **Fix.** It samples every ID. If five patients have 0 or −1, it lists that in `missing`, so those rows join no visit. If many other values are shared, as when each patient's visits are numbered from 1, it writes `shared: true` in every table.
 
+**The first fix dropped each patient's first visit,** as a tester of that fix found, if visits are numbered from 0 within a patient: 600 of 900 conditions found theirs. It looked at each column alone.
+Now a value that five patients' visits have is an ID in every table. With no table of visits, 0 is one if the other values are shared.
+
 **Cost.** The draft reads up to two more columns of a table.
 
-**Test.** `TestAnOMOPDraftLoadsItsOwnVisitIDs`.
+**Tests.** `TestAnOMOPDraftLoadsItsOwnVisitIDs` and `TestAnOMOPDraftKeepsAVisitIDThatTheVisitsHave`.
