@@ -14,12 +14,21 @@ import (
 // evenDates are the dates of one field, for as long as each is a bare number, and an even day of its month.
 type evenDates struct {
 	hasSound bool
-	days     map[day.Day]bool
+	days     map[day.Day]int64 // the rows of each
 	example  doubt
 }
 
+func (e *evenDates) has(of day.Day) bool { return e.days[of] > 0 }
+
+// takesOddDays reports whether a day's neighbours round to it. An odd number is midway between two floats, and goes to the multiple of 4.
+func takesOddDays(of day.Day) bool { return of.Time().Day()%4 == 0 }
+
 func (e *evenDates) note(of day.Day, text []byte, line int64, header string) {
-	if e.hasSound || e.days[of] {
+	if e.hasSound {
+		return
+	}
+	if e.has(of) {
+		e.days[of]++
 		return
 	}
 	number := bytes.TrimSuffix(text, []byte(".0"))
@@ -27,19 +36,19 @@ func (e *evenDates) note(of day.Day, text []byte, line int64, header string) {
 		return
 	}
 	if e.days == nil {
-		e.days = map[day.Day]bool{}
+		e.days = map[day.Day]int64{}
 	}
-	e.days[of] = true
+	e.days[of] = 1
 	e.example.note(line, header, text)
 }
 
 func (e *evenDates) merge(other *evenDates) {
 	e.hasSound = e.hasSound || other.hasSound
 	if e.days == nil {
-		e.days = map[day.Day]bool{}
+		e.days = map[day.Day]int64{}
 	}
-	for of := range other.days {
-		e.days[of] = true
+	for of, rows := range other.days {
+		e.days[of] += rows
 	}
 	e.example.merge(other.example)
 }
@@ -51,9 +60,20 @@ func (e *evenDates) areBeyondChance(rows int64) bool {
 	fillsWeek := false // no weekly schedule has every second day four times in a row
 	for of := range e.days {
 		daysOfMonth |= 1 << of.Time().Day()
-		fillsWeek = fillsWeek || e.days[of+2] && e.days[of+4] && e.days[of+6]
+		fillsWeek = fillsWeek || e.has(of+2) && e.has(of+4) && e.has(of+6)
 	}
 	return !e.hasSound && (bits.OnesCount32(daysOfMonth) >= manyDaysOfMonth || fillsWeek && rows >= manyRows)
+}
+
+// areLopsided tells rounding from a schedule of alternate days. The days that take odd ones have three quarters of the rows in one, and half in the other.
+func (e *evenDates) areLopsided() bool {
+	var taking, all int64
+	for of, rows := range e.days {
+		if all += rows; takesOddDays(of) {
+			taking += rows
+		}
+	}
+	return 8*taking > 5*all
 }
 
 // haveJustLeft reports whether no date is among some days, though one of those rounds to one of them. A night's file shows no more.
@@ -63,8 +83,7 @@ func (e *evenDates) haveJustLeft(days day.Range) bool {
 			return false
 		}
 	}
-	// An odd number is midway between two floats, and goes to the multiple of 4.
-	roundsOut := func(of day.Day) bool { return e.days[of] && of.Time().Day()%4 == 0 }
+	roundsOut := func(of day.Day) bool { return e.has(of) && takesOddDays(of) }
 	return !e.hasSound && (roundsOut(days.First-1) || roundsOut(days.Last+1))
 }
 
@@ -79,13 +98,14 @@ func checkEvenDates(p *plan, l *layout, files []*habits) error {
 		return nil
 	}
 	var days evenDates
+	hasDay := l == &p.visits && len(l.fields) > 0 && p.schema.HasEvents() // in its first field
 	for _, file := range files {
 		for field := range file.evenDates {
-			if dates := &file.evenDates[field]; dates.areBeyondChance(file.rows) {
+			if dates := &file.evenDates[field]; dates.areBeyondChance(file.rows) && (hasDay && field == 0 || dates.areLopsided()) {
 				return dates.stop(l)
 			}
 		}
-		if l == &p.visits && len(l.fields) > 0 && p.schema.HasEvents() {
+		if hasDay {
 			days.merge(&file.evenDates[0])
 		}
 	}

@@ -72,3 +72,19 @@ func TestSoundFilesOfEvenDaysLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestDueDatesOnAlternateDaysLoad(t *testing.T) {
+	s := testSchema(t, "columns: {due: {type: date, min: 2026-01-01, max: 2026-12-31}}")
+	for _, doses := range []int{4, 5, 12} {
+		sound, rounded := "id,date,due\n", "id,date,due\n"
+		for n := range 120 {
+			sound += fmt.Sprintf("%d,20261202,%d\n", n+1, 20261204+2*(n%doses))
+			rounded += fmt.Sprintf("%d,20261202,%.0f\n", n+1, float32(20261204+n%(2*doses)))
+		}
+		if _, _, err := readDays(s, write(t, sound), inDecember(2, 2)); err != nil {
+			t.Errorf("%d doses: %v", doses, err)
+		}
+		_, _, err := readDays(s, write(t, rounded), inDecember(2, 2))
+		expectError(t, err, "32-bit float")
+	}
+}

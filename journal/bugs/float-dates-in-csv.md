@@ -17,8 +17,11 @@ Only a range with the 1st or the 31st stopped, since those become no date.
 
 It goes by days of the month, so birthdays that are all on the 16th pass. `--allow-bad-values` lets any of them load.
 
+**The first fix stopped a sound column of due dates on alternate days,** as a tester of that fix saw. Rounding moves both neighbours to a multiple of 4, so those days get three quarters of the rows, where a schedule gives them half.
+A column other than an event's day now stops only if they have over five eighths. So a rounded one with few rows may load, as in release 0.6.0.
+
 **Cost.** A column with an odd or a hyphenated date is not looked at again.
 
 **What is left.** Up to a week of days that show none of the signs are byte for byte a small clinic's, which opened on Monday, Wednesday and Friday.
 
-**Tests.** `TestCSVWhoseDatesWereFloatsOf32BitsStopsTheLoad` and `TestSoundFilesOfEvenDaysLoad`.
+**Tests.** `TestCSVWhoseDatesWereFloatsOf32BitsStopsTheLoad`, `TestDueDatesOnAlternateDaysLoad` and `TestSoundFilesOfEvenDaysLoad`.
