@@ -39,8 +39,7 @@ Then W can't name it:
   If W's node has had a vote ever since, its present voter has answered L. That is W, or a replica that the node began after W had ended, since a node runs one replica of a group at a time.
   Otherwise W left at or before the last change that took a node's vote. Then it wrote no snapshot of a higher index, and it leads with no log that has a later head.
 
-The last two need no write, and so work in a full vault. **The price:** if a dead leader's parts have filled the vault, the group waits until that node is back, with any disk, or an operator makes room.
-A tester showed that it also waits for room if its members have changed since, as when a node rejoins with an empty disk. No fix for that was tried. If another node has taken its place by then, only the operator helps.
+The last two need no write, and so work in a full vault. **The price:** if a dead leader's parts have filled the vault, the group waits until that node is back, with any disk, or an operator makes room. If another node has taken its place by then, only the operator helps.
 
 The first rule counted every change of members. A tester then showed that one node which rejoins with an empty disk [kept a full vault full](bugs/lost-disk-keeps-a-full-vault-full.md).
 

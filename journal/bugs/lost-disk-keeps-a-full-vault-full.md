@@ -8,4 +8,4 @@
 
 **Fix.** Only a change that takes a node's vote counts. A node that answers under a new replica has ended its old one. [The argument](../resuming-uploads.md#why-that-is-safe) names what that assumes.
 
-**Test.** `TestAMachineLearnsWhenEveryVoterFollowsIt`
+**Tests.** `TestAMachineLearnsWhenEveryVoterFollowsIt` and `test/known/mended/lost-disk-keeps-a-full-vault-full.py`.

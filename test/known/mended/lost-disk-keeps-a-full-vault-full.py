@@ -1,6 +1,6 @@
 """Release 0.6.0 fills its vault with the parts of failed snapshots, and its nodes are started with this
-release. Before they have made room, one of the three loses its disk and rejoins. All nodes are up, but no
-part is ever deleted.
+release. Before they have made room, one of the three loses its disk and rejoins. All nodes are up, so the
+parts must be deleted.
 
 In the control that node is only killed and started again.
 """
