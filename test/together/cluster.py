@@ -174,7 +174,7 @@ class Cluster:
         for name in ("mark", "mark.catalog"):
             prefix = hashlib.sha256(bytes(self.config(node) / name)).hexdigest()[:32]
             for mark in Path(f"/dev/shm/ration-{os.getuid()}").glob(prefix + "*"):
-                mark.unlink()
+                mark.unlink(missing_ok=True)  # any node that starts may delete it too
 
     def close(self) -> None:
         self.kill(list(self.processes))

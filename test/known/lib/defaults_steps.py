@@ -125,7 +125,7 @@ def back_up(c, nodes=None):
             shutil.rmtree(original)
             shutil.copytree(saved, original)
         for path in [path for node in nodes for path in memory(c, node)]:
-            path.unlink()
+            path.unlink(missing_ok=True)
         for path, content in marks.items() if with_memory else ():
             path.write_bytes(content)
 

@@ -273,7 +273,7 @@ class Site:
         for name in ("mark", "mark.catalog"):
             prefix = hashlib.sha256(bytes(self.config(node) / name)).hexdigest()[:32]
             for mark in Path(f"/dev/shm/ration-{os.getuid()}").glob(prefix + "*"):
-                mark.unlink()
+                mark.unlink(missing_ok=True)  # any node that starts may delete it too
 
     def cut_power(self, node):
         self.disks[node].cut()
