@@ -168,7 +168,9 @@ func TestSilentConnectionsMakeWayAndAreClosed(t *testing.T) {
 	days := fmt.Sprintf(`{"from": "%s", "to": "%[1]s", "sends_all_rows": true, "id_rules": %d}`, n.days.Last, schema.OneFormIDRules)
 	must(t, json.Unmarshal([]byte(n.ask(steward, "POST /v1/datasets/visits/loads", days, http.StatusOK, "")), &ticket))
 	path := fmt.Sprintf("PUT /v1/datasets/visits/loads/%s/days/%s", ticket.ID, n.days.Last)
-	upload := n.open(steward, path, apitypes.MaxUploadBytes, "")
+	n.expect(n.open(steward, path, apitypes.MaxUploadBytes, ""), http.StatusRequestEntityTooLarge, "bad_upload_size")
+	const mostBytes = 17 << 20 // that this node takes
+	upload := n.open(steward, path, mostBytes, "")
 	slow := n.open(analyst, "PUT /v1/jobs/slow", 1000, "{")
 
 	n.ask(analyst, "PUT /v1/jobs/a", n.job(countSQL), http.StatusOK, "answered")
