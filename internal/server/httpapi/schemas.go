@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 
 	"github.com/go-json-experiment/json"
@@ -20,6 +21,7 @@ var asItGoes = json.JoinOptions(jsonv1.DefaultOptionsV1(), jsontext.EscapeForHTM
 
 // replyWithSchemas replies 200. A short reply is sent like any other.
 func (c *call) replyWithSchemas(value any) error {
+	c.ctx = context.WithoutCancel(c.ctx) // the work is done, so only the slowest pace of a transfer bounds the rest
 	body := &pieces{to: &streamedBody{call: c, contentType: jsonType}}
 	err := json.MarshalWrite(body, value, asItGoes)
 	if err == nil && !body.to.started {
