@@ -37,6 +37,20 @@ func Probe(ctx context.Context, store Store) error {
 	return nil
 }
 
+// ProbeListings fails if one of three stores is otherwise sound, and does not list its files. The other two hide that from List.
+func (v *Vault) ProbeListings(ctx context.Context) error {
+	if !v.usesThree() {
+		return nil
+	}
+	states := v.Stores()
+	return v.three.eachStore(func(m *member) (err error) {
+		if states[m.index].Condition == Sound {
+			_, err = listAll(ctx, m.plain, probesFolder)
+		}
+		return err
+	})
+}
+
 const (
 	// A race is between so many writes, each about as large as a record. A store that tests a condition as
 	// a write arrives, and not as it takes effect, then has time to let in a second.

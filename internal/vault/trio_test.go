@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -479,5 +480,16 @@ func TestAStoreThatMissedTheEndOfARebuildHasItRepeated(t *testing.T) {
 	f.Compare(time.Time{})
 	if f.catchUp(); !f.Unfilled() {
 		t.Error("nobody will delete the note, so every drill fails")
+	}
+}
+
+func TestOneOfThreeStoresThatRefusesListingsIsNamed(t *testing.T) {
+	f, proxies := foundBuckets(t)
+	f.expectConditions(Sound, Sound, Sound)
+	expect(t, "probing", f.ProbeListings(t.Context()), nil)
+	proxies[1].Set(vaulttest.Conditions{RefuseListings: true})
+	f.expectConditions(Sound, Sound, Sound)
+	if err := f.ProbeListings(t.Context()); err == nil || !strings.HasPrefix(err.Error(), "store 2:") {
+		t.Errorf("the probe says %v", err)
 	}
 }

@@ -8,8 +8,8 @@
 
 **Fix.** After two failures in a row the status has the problem `vault_unlisted`, and the check is repeated every five seconds until it passes.
 
-**What is left.** If one of three stores refuses listings, the others answer, and the status is healthy. An erasure then says that it is not complete.
+If only one of three stores refuses, the others answer. So the check also lists a tiny folder in each store that seems sound. It misses a policy that allows only that folder there.
 
-**Test.** `test/known/mended/vault-that-refuses-listings-is-healthy.py`.
+**Tests.** `TestOneOfThreeStoresThatRefusesListingsIsNamed` and `test/known/mended/vault-that-refuses-listings-is-healthy.py`.
 
 The same tester found that the remedy of `node_shut_out`, a restart, did nothing for a spare that had outlived a restore. It now says to empty that node. `test/known/mended/spare-that-outlives-a-restore-is-shut-out.py` follows it.

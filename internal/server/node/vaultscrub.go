@@ -71,12 +71,18 @@ func (n *node) rowLister() lister {
 		if watch.FoundStray {
 			n.vault.hasStrayRows.Store(true)
 		}
-		if err == nil {
+		fault := err
+		if opened := n.vault.current(); fault == nil && opened.err == nil {
+			probing, cancel := context.WithTimeout(ctx, vaultCheckTimeout)
+			defer cancel()
+			fault = opened.vault.ProbeListings(probing)
+		}
+		if fault == nil {
 			n.vault.listingFault.Store(nil)
 		} else if hasFailed {
-			n.vault.listingFault.Store(&err)
+			n.vault.listingFault.Store(&fault)
 		}
-		watch.FoundStray, listedAt, hasFailed = false, time.Now(), err != nil
+		watch.FoundStray, listedAt, hasFailed = false, time.Now(), fault != nil
 		if err == nil && !view.Vault.Backfilling {
 			n.vault.lacksRows.Store(lacks)
 		}

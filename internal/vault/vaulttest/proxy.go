@@ -23,6 +23,8 @@ type Conditions struct {
 	Cut, Silent bool
 	// CutWrites is Cut for the requests that would change a file.
 	CutWrites bool
+	// RefuseListings answers each listing with 403, as a bucket's policy may.
+	RefuseListings bool
 	// LoseEvery, if it is n, passes every nth write on and then closes its connection with no reply.
 	LoseEvery int64
 	// IgnoreConditions reports success for a write whose condition failed, as some stores do.
@@ -79,6 +81,10 @@ func (p *Proxy) serve(w http.ResponseWriter, r *http.Request) {
 	writes := r.Method == http.MethodPut || r.Method == http.MethodDelete
 	if conditions.Cut || conditions.Silent || conditions.CutWrites && writes {
 		panic(http.ErrAbortHandler)
+	}
+	if conditions.RefuseListings && r.URL.Query().Has("prefix") {
+		w.WriteHeader(http.StatusForbidden)
+		return
 	}
 	if writes {
 		if strings.HasSuffix(r.URL.Path, conditions.DelayedName) {
