@@ -308,3 +308,29 @@ func TestAnEffectIsNotConfoundedByTheErrorsOfAGivenScore(t *testing.T) {
 		}
 	}
 }
+
+func TestAScoreIsSplitOnlyWhereItIsLinear(t *testing.T) {
+	t.Parallel()
+	dataset := eventsOf("age: {type: integer, min: 0, max: 99}, drug: {type: boolean}, days: {type: integer, min: 0, max: 365}, died: {type: boolean}")
+	random := rand.New(rand.NewPCG(3, 5))
+	var lines []string
+	for patient := range 6000 { // the drug does nothing
+		age := random.IntN(100)
+		risk := 2.5 * float64(age/65)
+		days := math.Ceil(365 * random.ExpFloat64() / (0.2 * math.Exp(risk)))
+		lines = append(lines, fmt.Sprintf("%d,%d,%v,%v,%v", patient, age, random.Float64() < 1/(1+math.Exp(1-risk)), min(days, 365), days <= 365))
+	}
+	rows := rowsOf(dataset, lines...)
+	for _, band := range []string{
+		"(age / 65)", "(age::bigint / 65)::float8", "(2 * age / 130)", "(age / 129.0)::numeric(3, 0)", "(age / 129.0)::int", "ROUND(age / 129.0)",
+		"(age - age % 65) / 65.0", "COALESCE(NULLIF(age / 65, 0), 0)",
+	} {
+		sql := "SELECT * FROM adjusted_effect((SELECT DISTINCT ON (patient_id) * FROM t ORDER BY patient_id, day), treatment => drug, time => days, event => died, log_odds => -1 + 2 * " + band + ")"
+		plan, seed := must(Prepare(must(Parse(sql)), dataset, year2026, privacy.Ask{Rho: "5"})), clinic.SeedOf(1)
+		exact := runWith(plan, seed, func(p *cohort.Program) *scan.Partial { return must(cohort.Run(dataset.Tables, p, rows)) })
+		got := clinic.DecodeAnswer(plan.ReleaseParts(exact, seed, nil))
+		if ends := got.Intervals[0][3]; ends == nil || ends[1] == nil || !(0.7 < *ends[0] && *ends[0] < 1 && 1 < *ends[1] && *ends[1] < 1.4) {
+			t.Errorf("%s: a ratio of 1 reads %v", band, got.Rows[0][3])
+		}
+	}
+}

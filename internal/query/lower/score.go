@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"ration/internal/query/expr"
 	"ration/internal/query/study"
 	"ration/internal/query/syntax"
 	"ration/internal/query/tree"
@@ -29,8 +30,8 @@ func (d *deriver) inputsOfScore(score *tree.Expr, input study.Input) (inputs []s
 // appendTerms adds the different parts of a weighted sum, without their weights. A sum with no weights, such as a difference of years, is one term.
 func (d *deriver) appendTerms(terms []*tree.Expr, e *tree.Expr) []*tree.Expr {
 	d.spend(1 + len(terms))
-	isLinear := isOperator(e, "+") || isOperator(e, "-") || isScaled(e) || e.Kind == syntax.Cast && (e.Text == "numeric" || e.Text == "float8")
-	hasWeight := func(part *tree.Expr) bool { return isScaled(part) || choosesConstant(part) }
+	isLinear := isOperator(e, "+") || isOperator(e, "-") || d.isScaled(e) || castsExactly(e)
+	hasWeight := func(part *tree.Expr) bool { return d.isScaled(part) || choosesConstant(part) }
 	isOther := func(arg *tree.Expr) bool { return !readsNoColumn(arg) && !d.bind(arg).Type.IsNumber() }
 	switch {
 	case readsNoColumn(e):
@@ -46,8 +47,14 @@ func (d *deriver) appendTerms(terms []*tree.Expr, e *tree.Expr) []*tree.Expr {
 
 func readsNoColumn(e *tree.Expr) bool { return len(columnsOf(e)) == 0 }
 
-func isScaled(e *tree.Expr) bool {
-	return isOperator(e, "*") && slices.ContainsFunc(e.Args, readsNoColumn) || isOperator(e, "/") && readsNoColumn(e.Args[1])
+// isScaled is false for a quotient of integers, which is cut to a whole number.
+func (d *deriver) isScaled(e *tree.Expr) bool {
+	return isOperator(e, "*") && slices.ContainsFunc(e.Args, readsNoColumn) || isOperator(e, "/") && readsNoColumn(e.Args[1]) && d.bind(e).Type >= expr.Numeric
+}
+
+// castsExactly is false for a type with a precision, to which the cast rounds.
+func castsExactly(e *tree.Expr) bool {
+	return e.Kind == syntax.Cast && len(e.Args) == 1 && (e.Text == "numeric" || e.Text == "float8")
 }
 
 // choosesConstant reports whether an expression is a CASE whose results read no column.
