@@ -36,13 +36,21 @@ And it showed a mean's group at the 95% margin, which noise alone passes once in
 
 ## What it costs
 
-- A patient can be in one more group of each such key. So a wide count of patients by three sexes costs a third more, as it does under `nullable: true`. One that barely gained enough from a wide charge then pays the daily price, which is four times as much in all. Counts of rows and sums cost the same.
+- A patient can be in one more group of each such key. So a wide count of patients by three sexes costs a third more, as it does under `nullable: true`. By five values it costs a fifth more, and by two Booleans 2.25 times as much. Counts of rows and sums cost the same.
 - A count by sex and type of visit has 28 cells for 18. Each such Boolean key takes three groups for two. The limit of 250,000 groups leaves the stray ones out, and that of a scan's cells does not.
 - By the planner's estimates for about 200 jobs each, the standard mix scans 0.2% longer, the health mix 2%, and the cohort mix has 1.8% more gates. No cluster was timed.
 - No answer of 0.6.0 with such a key is reused, nor is an excerpt taken from it. In mid-upgrade the query still runs under sampler 5, since refusing it would stop most dashboards.
 - A `LIMIT` that equals the number of declared groups now picks rows, and so widens the intervals.
 
 `WHERE` with `IS NOT NULL`, or any test that NULL fails, avoids all of these. A draft makes every column `nullable`, so its datasets see no change.
+
+## The choice of a wide charge
+
+At first the stray groups also counted in that choice, so a job that had barely gained enough lost its wide charge. That was four times as much over all days, but 40 times as much on each day that it read: 1.56e-3 for 3.9e-5, for a quarter's patients by five regions.
+
+Now the planner compares the daily price with what the wide charge would be without them. The charge itself, and the test that it fits the patient share, count every group. Either charge covers the same noise, and the choice reads only the schema and the query, so no proof changes.
+
+A job that is wide can thus take more than a quarter of the daily price over all days: 0.56 at worst with two Boolean keys, and more than the whole with four. A job whose dearer charge passes the whole patient share still pays the daily price.
 
 ## What is left
 

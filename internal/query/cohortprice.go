@@ -24,6 +24,7 @@ func (d *derivedRows) countOf(s answer.Statistic) (rows bounding.Count, inCell f
 // scaleSensitivities sets each statistic's sensitivity, so that its price is so many times dearer than on the base.
 func (d *derivedRows) scaleSensitivities(dearer float64) {
 	d.plan.wholeDays = make([]float64, len(d.plan.result.Statistics))
+	d.plan.declaredDays = make([]float64, len(d.plan.result.Statistics))
 	for i, s := range d.plan.result.Statistics {
 		rows, inCell := d.countOf(s)
 		perDay, days := math.Ceil(float64(rows.PerDay*dearer)-0x1p-20), 0.0 // a whole number may have been rounded up
@@ -32,6 +33,7 @@ func (d *derivedRows) scaleSensitivities(dearer float64) {
 			inCell = min(inCell, rows.PerDay*float64(d.dataset.Unit.MostDays(d.plan.Days.Len())))
 			days = math.Ceil(inCell / perDay)
 			d.plan.wholeDays[i] = min(rows.Total/perDay, float64(d.dataset.Unit.MostDays(d.plan.Days.Len())))
+			d.plan.declaredDays[i] = min(d.plan.wholeDays[i], float64(d.plan.result.DeclaredGroups())*inCell/perDay)
 		case staysWithinDay(d.plan.Program): // then a day adds what a patient with only that day would
 			inCell = min(inCell, perDay)
 		default: // one day can take away all of the patient's rows, and add as many others

@@ -78,8 +78,10 @@ type Plan struct {
 	wholeLoss privacy.Rho
 	// wholeDays has, for each statistic, how many times its daily price a whole patient can lose to it. It does not hold for a Slice.
 	wholeDays []float64
-	gates     int64           // of the dearest circuit, if a new job runs in lanes
-	restated  *cohort.Program // that was compiled for it; a wide charge has changed the jitter since
+	// declaredDays is a cohort's wholeDaysWithoutStrays, if it has a stray group.
+	declaredDays []float64
+	gates        int64           // of the dearest circuit, if a new job runs in lanes
+	restated     *cohort.Program // that was compiled for it; a wide charge has changed the jitter since
 
 	resultSteps   int // the work of a release
 	planningSteps int

@@ -36,7 +36,12 @@ func sliceWeight(dearer, breadth float64) float64 {
 
 // wholeDaysOfScan returns the wholeDays of a plain scan.
 func (p *Plan) wholeDaysOfScan() (wholeDays []float64) {
-	groups := sync.OnceValue(func() float64 { return groupsReached(p.Scan) })
+	return p.wholeDaysAmong(func(key int) int { return p.Scan.Keys[key].Groups })
+}
+
+// wholeDaysAmong is wholeDaysOfScan if each key has so many groups.
+func (p *Plan) wholeDaysAmong(groupsOf func(key int) int) (wholeDays []float64) {
+	groups := sync.OnceValue(func() float64 { return groupsReached(p.Scan, groupsOf) })
 	for _, s := range p.result.Statistics {
 		days := float64(p.table.Unit.MostDays(p.Days.Len()))
 		if p.countsPatients(s) { // a patient is in each group once, and a day has paid for L1 groups
@@ -47,12 +52,23 @@ func (p *Plan) wholeDaysOfScan() (wholeDays []float64) {
 	return wholeDays
 }
 
+// wholeDaysWithoutStrays returns what wholeDays would be if no key had a stray group. It may choose a charge, and must never price one.
+func (p *Plan) wholeDaysWithoutStrays() []float64 {
+	switch {
+	case !p.result.IsStray(p.Scan.Groups() - 1):
+		return p.wholeDays
+	case p.Program != nil:
+		return p.declaredDays
+	}
+	return p.wholeDaysAmong(func(key int) int { return p.result.Dimensions[key].DeclaredGroups() })
+}
+
 // groupsReached bounds the groups that the rows which pass a scan's filter can be in.
-func groupsReached(spec *scan.Scan) float64 {
+func groupsReached(spec *scan.Scan, groupsOf func(key int) int) float64 {
 	steps, groups := mostSliceSteps, 1.0
 	passing := codesPassing(spec.Where, &steps)
-	for _, key := range spec.Keys {
-		reached := float64(key.Groups)
+	for i, key := range spec.Keys {
+		reached := float64(groupsOf(i))
 		if spans, isRestricted := passing[key.Column]; isRestricted && key.Reads(key.Column) {
 			codes := 0.0
 			for _, span := range spans {
@@ -66,17 +82,21 @@ func groupsReached(spec *scan.Scan) float64 {
 }
 
 // wholePatientLoss returns the most that a patient with all their days can lose to the noises of one unsliced scan.
-func (p *Plan) wholePatientLoss() privacy.Rho {
+func (p *Plan) wholePatientLoss() privacy.Rho { return p.lossOver(p.wholeDays) }
+
+func (p *Plan) lossOver(wholeDays []float64) privacy.Rho {
 	var loss float64
 	for i := range p.Noises {
-		loss += math.Ceil(max(1, p.wholeDays[i]) * float64(privacy.Price(p.table.Cap, p.Noises[i:i+1])))
+		loss += math.Ceil(max(1, wholeDays[i]) * float64(privacy.Price(p.table.Cap, p.Noises[i:i+1])))
 	}
 	return privacy.Rho(min(loss, math.MaxInt64/2))
 }
 
 // wideCost returns what one unsliced scan adds to a wide charge.
-func (p *Plan) wideCost() privacy.Rho {
-	return p.forTime.ChargeFor(p.wholePatientLoss().Float64() / float64(p.table.Unit.WideDivisor()))
+func (p *Plan) wideCost() privacy.Rho { return p.wideCostOf(p.wholePatientLoss()) }
+
+func (p *Plan) wideCostOf(loss privacy.Rho) privacy.Rho {
+	return p.forTime.ChargeFor(loss.Float64() / float64(p.table.Unit.WideDivisor()))
 }
 
 // wideCharge returns that of a priced plan with no slice.
@@ -90,13 +110,18 @@ func (p *Plan) wideCharge(dataset *schema.Dataset) (wide WideCharge) {
 }
 
 // wideBeats reports whether a priced plan with no slice may have a wide charge, and would then take less than a part of the budget that it takes now.
+// That comparison leaves stray groups out, so that they make a wide charge dearer, and don't move the whole price to the days that are read.
 func (p *Plan) wideBeats(dataset *schema.Dataset, weight float64) bool {
 	if dataset.Unit.PatientShare == 0 || !dataset.Unit.ProtectsPatient() {
 		return false
 	}
 	wide := p.wideCharge(dataset)
 	fits := wide.Cost <= dataset.DayCap()/100*privacy.Rho(dataset.Unit.SharePercent())
-	return fits && float64(wide.Cost)*float64(wide.Days.Len()) < weight*float64(p.Cost-p.TimeCost)*float64(p.Days.Len())
+	var withoutStrays float64
+	for _, part := range p.Parts() {
+		withoutStrays += float64(part.wideCostOf(part.lossOver(part.wholeDaysWithoutStrays())))
+	}
+	return fits && withoutStrays*float64(wide.Days.Len()) < weight*float64(p.Cost-p.TimeCost)*float64(p.Days.Len())
 }
 
 // widen gives a priced plan a wide charge, if that is worth it. The noises stay. Time stays on the days

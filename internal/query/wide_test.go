@@ -447,3 +447,28 @@ func TestPlantedMistakesInWideChargesAreCaught(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrayGroupTakesNoJobsWideChargeAway(t *testing.T) {
+	t.Parallel()
+	plain := datasetOf("t: {day: {column: day}, rows_per_day: 2, columns: {region: {type: category, values: [a, b, c, d, e]}, x: {type: boolean}, y: {type: boolean}}}")
+	dataset := varied(plain, true, func(u *schema.Unit) { u.DaysPerYear, u.Burst, u.PatientShare = 100, 10, 0.5 })
+	for sql, dearer := range map[string]float64{
+		"SELECT region, COUNT(DISTINCT patient_id) FROM t %s GROUP BY 1":                           6.0 / 5,
+		"SELECT x, y, COUNT(DISTINCT patient_id) FROM t %s GROUP BY 1, 2":                          9.0 / 4,
+		"SELECT region, COUNT(*) FROM (SELECT DISTINCT patient_id, region FROM t %s) p GROUP BY 1": 6.0 / 5,
+		"SELECT x, y, region, COUNT(*) FROM t %s GROUP BY 1, 2, 3":                                 0,
+		"SELECT x, y, region, COUNT(DISTINCT patient_id) FROM t %s GROUP BY 1, 2, 3":               0,
+	} {
+		wideCost := func(where string, days int) float64 {
+			asked := day.Range{First: year2026.First, Last: year2026.First + day.Day(days) - 1}
+			return must(Prepare(must(Parse(fmt.Sprintf(sql, where))), dataset, asked, privacy.Ask{Rho: "0.0002"})).Wide.Cost.Float64()
+		}
+		const filled = "WHERE region IS NOT NULL AND x IS NOT NULL AND y IS NOT NULL"
+		for _, days := range []int{30, 60, 90, 365} {
+			with, without := wideCost("", days), wideCost(filled, days)
+			if (with > 0) != (without > 0) || days == 90 && (with > 0) != (dearer > 0) || math.Abs(with-dearer*without) > with/1000 {
+				t.Errorf("%s on %d days has the wide charge %g, and %g with no stray group", sql, days, with, without)
+			}
+		}
+	}
+}
