@@ -424,6 +424,14 @@ func TestKnownAnswersThatDifferFromPostgreSQLs(t *testing.T) {
 			eventsOf("x: {type: integer, min: 0, max: 9}"), "1,1",
 			"SELECT MAX(d), COUNT(*) > 0, SUM(n) FROM (SELECT d, COUNT(*) n FROM (SELECT COUNT(DISTINCT x / 10) d FROM t GROUP BY patient_id) p GROUP BY 1) s", "[[1 true 1]]",
 		},
+		"an outer count has a group for a sum that takes a repeated key": {
+			datasetOf("t: {day: {column: day}, rows_per_day: 2, key: v, columns: {v: {type: id}, x: {type: integer, min: 1, max: 1}}}"), "1,1,1",
+			"SELECT COUNT(*), SUM(n) FROM (SELECT COUNT(*) n FROM (SELECT SUM(x) > 1 d FROM t GROUP BY v) p GROUP BY d) s", "[[1 1]]",
+		},
+		"an outer count has a group for a count of no day's greatest value": {
+			eventsOf("x: {type: integer, min: 0, max: 9}"), "1,1",
+			"SELECT COUNT(*), SUM(n) FROM (SELECT COUNT(*) n FROM (SELECT COUNT(m) > 0 d FROM (SELECT patient_id, MAX(x) m FROM t GROUP BY 1, day) q GROUP BY patient_id) p GROUP BY d) s", "[[1 1]]",
+		},
 		"a total rounds each quotient": {
 			eventsOf("x: {type: integer, min: 1, max: 99}"), "1,97",
 			"SELECT SUM(share) * 97 FROM (SELECT 1.0 / SUM(x) share FROM t GROUP BY patient_id) s", "[[1]]",

@@ -21,7 +21,7 @@ func (p *planner) findRuledOut(keys []*expr.Node, onlyNull map[int]int) {
 		return
 	}
 	unnamed := p.ruleOutGroups(keys)
-	if more := slices.Concat(p.unnamedGroupsOfOneColumn(keys, onlyNull), p.groupsOfRepeatedKeys(keys)); len(more) > 0 && p.rules.Mends(expr.Sampler070) {
+	if more := slices.Concat(p.unnamedGroupsOfOneColumn(keys, onlyNull), p.groupsOfUnusualRows(keys)); len(more) > 0 && p.rules.Mends(expr.Sampler070) {
 		unnamed = slices.Compact(slices.Sorted(slices.Values(append(unnamed, more...))))
 	}
 	p.listIfOccupied(unnamed)
@@ -29,11 +29,17 @@ func (p *planner) findRuledOut(keys []*expr.Node, onlyNull map[int]int) {
 
 // ruleOutGroups leaves out the groups that no row can have. It returns the unnamed ones among the rest.
 func (p *planner) ruleOutGroups(keys []*expr.Node) (unnamed []int) {
+	// Only the longest search counts against the limit on planning. Sampler 5 made just the first, so the others get more room.
+	const laterRoom = 16
 	start, all := p.pauser.total, slices.Repeat([]bool{true}, p.Scan.Groups())
 	search := func(reading ruledout.Reading, among []bool) ([]bool, bool) {
 		before := p.pauser.total
 		ruledOut, isDecided := p.ruledOutAmong(keys, reading, among)
-		p.pauser.total -= min(before-start, p.pauser.total-before) // only the longest search counts against the limit on planning
+		steps := p.pauser.total - before
+		if reading != ruledout.EachFactAlone {
+			steps /= laterRoom
+		}
+		p.pauser.total = max(before, start+steps)
 		return ruledOut, isDecided
 	}
 	ruledOut, isDecided := search(ruledout.EachFactAlone, all)
@@ -74,8 +80,8 @@ func (p *planner) refuseUndecided() {
 		"test the keys themselves in WHERE, group more coarsely, or select the groups and combine them yourself")
 }
 
-// groupsOfRepeatedKeys returns those that only two rows with one value of their table's key can fill.
-func (p *planner) groupsOfRepeatedKeys(keys []*expr.Node) (groups []int) {
+// groupsOfUnusualRows returns those that only two rows with one value of their table's key can fill, or a count that empty values make 0.
+func (p *planner) groupsOfUnusualRows(keys []*expr.Node) (groups []int) {
 	if _, isDerived := p.source.(*derivedRows); !isDerived {
 		return nil
 	}
@@ -83,7 +89,7 @@ func (p *planner) groupsOfRepeatedKeys(keys []*expr.Node) (groups []int) {
 	for group := range allowed {
 		allowed[group] = p.result.RuledOut == nil || !p.result.RuledOut[group]
 	}
-	repeated, isDecided := p.ruledOutAmong(keys, ruledout.UniqueKeys, allowed)
+	repeated, isDecided := p.ruledOutAmong(keys, ruledout.UsualRows, allowed)
 	if p.pauser.total = before; !isDecided && p.rules.Mends(expr.Sampler070) {
 		p.refuseUndecided()
 	}

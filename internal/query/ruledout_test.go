@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -327,5 +328,85 @@ func TestAnOuterQueryCountsNoGroupThatTakesARepeatedKeyOrMoreValuesThanThereAre(
 	}
 	if got := groupsOf(pairs, append(rows, "3,6,true,2")...); got != "[5 5]" {
 		t.Errorf("with a repeated key, got %s", got)
+	}
+}
+
+func TestAnOuterQueryCountsAnUnusualCountOnlyIfItHasRows(t *testing.T) {
+	t.Parallel()
+	dataset := datasetOf("t: {day: {column: day}, rows_per_day: 3, key: visit, columns: {visit: {type: id}, kind: {type: category, values: [a, b]}, " +
+		"n: {type: integer, min: 1, max: 2}, maybe: {type: boolean, nullable: true}}}")
+	rows := []string{"1,1,a,1,true", "1,2,b,2,false", "2,3,a,1,true"}
+	for _, c := range []struct{ key, by, row, want string }{
+		{"COUNT(DISTINCT kind)", "patient_id", "", "[2 2]"},
+		{"COUNT(DISTINCT kind)", "patient_id", "3,4,,1,true", "[3 3]"},
+		{"COUNT(DISTINCT kind)", "patient_id, day", "", "[2 2]"},
+		{"COUNT(DISTINCT n > 1)", "patient_id", "", "[2 2]"},
+		{"LEAST(COUNT(n), 2)", "patient_id", "", "[2 2]"},
+		{"LEAST(COUNT(DISTINCT visit), 2)", "patient_id", "", "[2 2]"},
+		{"COUNT(DISTINCT maybe)", "patient_id", "", "[3 2]"},
+		{"COUNT(DISTINCT NULLIF(kind, 'a')) > 0", "patient_id", "2,4,b,1,true", "[2 1]"},
+		{"COUNT(*)", "visit", "", "[1 1]"},
+		{"COUNT(*)", "visit", "2,3,a,1,true", "[2 2]"},
+		{"COUNT(DISTINCT kind)", "patient_id, visit", "", "[1 1]"},
+		{"BOOL_OR(true)", "patient_id", "", "[1 1]"},
+		{"MAX(1.5)", "patient_id", "", "[1 1]"},
+		{"MAX('a'::text)", "patient_id", "", "[1 1]"},
+	} {
+		sql := "SELECT COUNT(*), COUNT(*) FILTER (WHERE c > 0) FROM (SELECT COUNT(*) c FROM (SELECT " + c.key + " k FROM t GROUP BY " + c.by + ") p GROUP BY k) s"
+		lines := rows
+		if c.row != "" {
+			lines = slices.Concat(rows, []string{c.row})
+		}
+		if plan, err := Prepare(must(Parse(sql)), dataset, year2026, hugeRho); err != nil {
+			t.Errorf("%+v: %v", c, err)
+		} else if got := fmt.Sprint(runExactly(plan, dataset, rowsOf(dataset, lines...)).Rows[0]); got != c.want {
+			t.Errorf("%+v: got %s", c, got)
+		}
+	}
+}
+
+func TestAnOuterMeanOverFactsOfAPatientsDayOrMonthIsPlanned(t *testing.T) {
+	t.Parallel()
+	dataset := datasetOf("t: {day: {column: day}, rows_per_day: 2, columns: {kind: {type: category, values: [a, b, c]}, age: {type: integer, min: 0, max: 110}}}")
+	facts := []string{"BOOL_AND(kind = 'a')", "BOOL_OR(kind = 'b')", "MAX(age) >= 65", "MIN(age) < 18", "MAX(kind)"}
+	for i, first := range facts {
+		for _, second := range facts[:i] {
+			for _, period := range []string{"day", "date_trunc('month', day)"} {
+				sql := "SELECT AVG(n) FROM (SELECT COUNT(*) n FROM (SELECT " + first + " x, " + second + " y FROM t GROUP BY patient_id, " + period + ") p GROUP BY x, y) s"
+				if _, err := Prepare(must(Parse(sql)), dataset, day.Range{First: year2026.First - 730, Last: year2026.Last}, hugeRho); err != nil {
+					t.Errorf("%s and %s by %s: %v", first, second, period, err)
+				}
+			}
+		}
+	}
+}
+
+// Each patient has one of all sets of kinds in two tables, so the groups with rows are the possible ones.
+func TestAnOuterQueryCountsTheGroupsOfAJoinedCount(t *testing.T) {
+	t.Parallel()
+	const table = "{day: {column: day}, rows_per_day: 3, columns: {kind: {type: category, values: [a, b]}}}"
+	dataset, rows := datasetOf("t: "+table+", u: "+table), make(cohort.Memory, 2)
+	for patient := range uint32(16) {
+		for bit := range uint32(4) {
+			if patient>>bit&1 == 1 {
+				rows[bit/2] = append(rows[bit/2], cohort.Row{Patient: patient, Day: year2026.First, Codes: []uint32{bit % 2}})
+			}
+		}
+	}
+	var tails []string
+	for _, count := range []string{"COUNT(*)", "COUNT(kind)", "COUNT(DISTINCT kind)"} {
+		for _, keys := range []string{"LEAST(COALESCE(d, 0), 2)", "LEAST(d, 2)", "d IS NULL", "COALESCE(d, 1) > 0", "kind, COALESCE(d, 0) > 1"} {
+			tails = append(tails, "t LEFT JOIN (SELECT patient_id, "+count+" d FROM u GROUP BY 1) p USING (patient_id) GROUP BY "+keys)
+		}
+	}
+	for _, from := range []string{"t LEFT JOIN u USING (patient_id)", "t JOIN u USING (patient_id)", "(SELECT * FROM t UNION ALL SELECT * FROM u) u"} {
+		tails = append(tails, "(SELECT COUNT(DISTINCT u.kind) d FROM "+from+" GROUP BY patient_id) p GROUP BY LEAST(d, 2)")
+	}
+	for _, tail := range tails {
+		if plan, err := Prepare(must(Parse("SELECT COUNT(*), COUNT(*) FILTER (WHERE n > 0) FROM (SELECT COUNT(*) n FROM "+tail+") s")), dataset, year2026, hugeRho); err != nil {
+			t.Errorf("%s: %v", tail, err)
+		} else if got := runExactly(plan, dataset, rows).Rows[0]; got[0] != got[1] {
+			t.Errorf("%s: %v groups are counted, and %v are possible", tail, got[0], got[1])
+		}
 	}
 }

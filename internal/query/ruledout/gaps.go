@@ -105,6 +105,11 @@ func (g *gap) covers(read *tree.Relation) bool {
 	return false
 }
 
+// joinsTotal reports whether the gap is a join's lack of a match, and another is a total on its right side. That total exists only where there is a match.
+func (g *gap) joinsTotal(other *gap) bool {
+	return !g.isTotal && other.isTotal && g.covers(other.relation)
+}
+
 // excuseFirstRanks marks the gaps that are unused because no key reads their rank, and every condition lets it be 1.
 func (m *model) excuseFirstRanks(formulas []formula) {
 	p := &Problem{unknowns: m.unknowns, spend: m.spend}
@@ -152,8 +157,9 @@ func (g *gap) restricts(u *unknown, needsSeveralRows bool) bool {
 		return false
 	case u.gap != nil:
 		onlyAsksForAny := g.isStated && u.gap.statesNone || g.statesNone && u.gap.isStated
+		ignoresNumbers := onlyAsksForAny || g.joinsTotal(u.gap) || u.gap.joinsTotal(g)
 		for column := range u.gap.columns {
-			if g.columns[column] && (column.position != howManyRows || !onlyAsksForAny) {
+			if g.columns[column] && (column.position != howManyRows || !ignoresNumbers) {
 				return true
 			}
 		}

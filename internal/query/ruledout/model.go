@@ -21,6 +21,8 @@ type unknown struct {
 	value       func(choice int64) expr.Value
 	variable    *expr.Node
 	isTimestamp bool
+	// isUsuallyFilled says that it is a stored column that is not nullable.
+	isUsuallyFilled bool
 	// Its choice matters only if its row exists, which is nil if it always does. mayExist is that test once it is bound.
 	exists   *tree.Expr
 	mayExist *expr.Node
@@ -39,7 +41,8 @@ type model struct {
 	unknowns   []*unknown
 	conditions []*tree.Expr
 	gaps       []*gap
-	others     []*row                        // that aggregates have chosen
+	others     []*row // that aggregates have chosen
+	counts     []rowCount
 	relating   map[*tree.Expr]bool           // the conditions that EachFactAlone lacks
 	ofPatient  map[*schema.Column]*tree.Expr // which are the same wherever a table of patients is read
 }
@@ -111,7 +114,7 @@ func (m *model) stored(c *tree.Column) *tree.Expr {
 	} else {
 		e = m.add(c.Variable, u)
 	}
-	if table.IsUndated() {
+	if e.Bound.(*unknown).isUsuallyFilled = !declared.Nullable; table.IsUndated() {
 		m.ofPatient[declared] = e
 	}
 	return e
@@ -149,6 +152,10 @@ type row struct {
 	unmatched map[*tree.Relation]*gap
 	// copies, unless it is nil, gives the stored columns, since the row is one that was chosen elsewhere.
 	copies func(*tree.Column) *tree.Expr
+	// original is that row, if it was chosen from the same reading of the table.
+	original *row
+	// chosenFor is the Group or the Window whose aggregate chose it, or nil.
+	chosenFor *tree.Relation
 }
 
 func (m *model) newRow(around *row) *row {
@@ -318,6 +325,9 @@ func (r *row) aggregate(c *tree.Column, when *tree.Expr) *tree.Expr {
 	case call.Text == "count" || len(call.Args) == 0:
 		count := r.whole(0, mostRows)
 		g := r.leaveOutTotal(count, c)
+		if c.Of.Op == tree.Group && c.Of.Keys > 0 {
+			r.counts = append(r.counts, rowCount{r, c, count, when})
+		}
 		if mayHaveNoRow && c.Of.Op == tree.Group {
 			r.another(c, both(when, operator(">", count, number(0))))
 			g.statesNone = r.tryBan(r.banOfValues(c, both(when, operator("=", count, number(0)))))
@@ -413,7 +423,7 @@ func (r *row) another(c *tree.Column, when *tree.Expr) *row {
 		shared = c.Value.Over.Partition
 	}
 	other := r.newRow(r)
-	r.others = append(r.others, other)
+	other.chosenFor, r.others = c.Of, append(r.others, other)
 	for _, key := range shared {
 		if column := tree.ColumnOf(key); column != nil {
 			other.values[column] = r.column(column)

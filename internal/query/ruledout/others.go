@@ -83,6 +83,9 @@ func (r *row) holdTo(b ban, chosen *tree.Relation) {
 		return
 	}
 	same := r.newRow(b.around)
+	if stored == chosen {
+		same.original = r
+	}
 	same.copies = func(c *tree.Column) *tree.Expr { return r.column(chosen.Columns[slices.Index(stored.Columns, c)]) }
 	for _, step := range steps {
 		same.exists[step] = nil
@@ -133,8 +136,12 @@ func (r *row) banOfValues(c *tree.Column, when *tree.Expr) ban {
 
 // isAggregated tests whether another row is in this one's group, and passes an aggregate's FILTER.
 func (r *row) isAggregated(c *tree.Column, other *row) (test *tree.Expr) {
-	for _, key := range c.Of.Columns[:c.Of.Keys] {
-		test = both(test, operator("=", other.of(key.Value), r.column(key)))
+	// The search would have to try each day to see that a row which was chosen from the group has its keys.
+	held := other.original
+	if isMember := held == r || held != nil && held.around == r && held.chosenFor == c.Of; !isMember || r.reading == EachFactAlone {
+		for _, key := range c.Of.Columns[:c.Of.Keys] {
+			test = both(test, operator("=", other.of(key.Value), r.column(key)))
+		}
 	}
 	if c.Value.Clauses != nil && c.Value.Filter != nil {
 		test = both(test, other.of(c.Value.Filter))

@@ -46,8 +46,9 @@ const (
 	DeclaredNulls
 	// StoredNulls allows it wherever a load does, which is in any column but the start of a span.
 	StoredNulls
-	// UniqueKeys is StoredNulls, but lets no two rows of a table have one key, which two sources or a steward can allow.
-	UniqueKeys
+	// UsualRows is StoredNulls, but lets no two rows of a table have one key, which two sources or a steward can allow.
+	// Nor do the empty values of columns that are not nullable make a count 0.
+	UsualRows
 )
 
 // HasFacts reports whether EachFactAlone can differ from DeclaredNulls.
@@ -66,7 +67,8 @@ func Problems(a *tree.Aggregate, days day.Range, reading Reading, spend func(ste
 		m.require(nil, r.of(a.Select.Where))
 	}
 	keys := r.all(a.Select.GroupBy)
-	if r.applyBans(); reading == UniqueKeys && !r.applyKeys() {
+	hasCounts := reading == UsualRows && m.applyCounts(keys)
+	if r.applyBans(); reading == UsualRows && !r.applyKeys() && !hasCounts {
 		return nil // which rules out no more than the other readings
 	}
 
@@ -101,7 +103,8 @@ func Problems(a *tree.Aggregate, days day.Range, reading Reading, spend func(ste
 			}
 		}
 		p.ofKeys = slices.Compact(slices.Sorted(slices.Values(p.ofKeys)))
-		if p.IsInDoubt = p.Keys != nil && m.isInDoubt(p, r); p.IsInDoubt || p.conditions != nil || len(p.ofKeys) > 1 || len(p.keys) > 1 {
+		isConstant := p.ofKeys == nil && reading != EachFactAlone && HasFacts(a) // as BOOL_OR(true) is, whose domain has both values
+		if p.IsInDoubt = p.Keys != nil && m.isInDoubt(p, r); p.IsInDoubt || isConstant || p.conditions != nil || len(p.ofKeys) > 1 || len(p.keys) > 1 {
 			problems = append(problems, p)
 		}
 	}
@@ -131,7 +134,7 @@ func (p *Problem) ReadsOneColumn() bool {
 
 // IsOneFact reports whether the problem is a key of a single unknown, which EachFactAlone would not search at all.
 func (p *Problem) IsOneFact() bool {
-	return !p.IsInDoubt && len(p.keys) == 1 && len(p.ofKeys) == 1 && !slices.ContainsFunc(p.conditions, func(f formula) bool { return !f.relates })
+	return !p.IsInDoubt && len(p.keys) == 1 && len(p.ofKeys) <= 1 && !slices.ContainsFunc(p.conditions, func(f formula) bool { return !f.relates })
 }
 
 // Allowed reports, for each of some different lists of the keys' values, whether the conditions allow a row to have it.
