@@ -1,5 +1,5 @@
-"""Outer means must not count three groups that these rows can't fill:
-0 different kinds, which takes empty values; a key with two rows; and a BOOL_OR(true) that is false.
+"""Outer means must not count three groups that these rows can't fill: 0 different kinds, which takes empty
+values; a key with two rows; and a BOOL_OR(true) that is false.
 
 The control has the same groups, by keys that the planner follows.
 """
@@ -23,7 +23,9 @@ schema = {
 cluster.cli("dataset", "create", lab.write("s.yaml", json.dumps(schema)))
 visits = [(patient, "er") for patient in range(1, 201)] + [(patient, "in") for patient in range(1, 101)]
 rows = "".join(f"{patient},{DAY},{i + 1},{kind}\n" for i, (patient, kind) in enumerate(visits))
-cluster.cli("load", "v", lab.write("v.csv", "patient_id,day,visit_id,kind\n" + rows), "--from", DAY, "--to", DAY)
+cluster.cli(
+    "load", "v", lab.write("v.csv", "patient_id,day,visit_id,kind\n" + rows), "--from", DAY, "--to", DAY
+)
 cases = [  # the key, its control, what it is grouped by, and PostgreSQL's mean
     ("COUNT(DISTINCT kind)", "COUNT(*)", "patient_id", 100),
     ("COUNT(*)", "MAX(1)", "visit_id", 300),

@@ -1,5 +1,5 @@
-"""A count of patients by a category of five values that is not nullable must keep its wide charge beside the group for NULL.
-Otherwise each day that it reads pays 40 times as much. Quotes only.
+"""A count of patients by a category of five values that is not nullable must keep its wide charge beside the
+group for NULL. Otherwise each day that it reads pays 40 times as much. Quotes only.
 
 The control adds IS NOT NULL.
 """
@@ -16,16 +16,26 @@ schema = {
     "cap": {"rho": 10},
     "unlock": "immediate",
     "day": {"column": "day"},
-    "unit": {"column": "patient_id", "days_per_year": 100, "burst": 10, "rows_per_day": 2, "patient_share": 0.5},
+    "unit": {
+        "column": "patient_id",
+        "days_per_year": 100,
+        "burst": 10,
+        "rows_per_day": 2,
+        "patient_share": 0.5,
+    },
     "columns": {"region": {"type": "category", "values": list("ABCDE")}},
 }
 cluster.cli("dataset", "create", lab.write("s.yaml", json.dumps(schema)))
-cluster.cli("load", "v", lab.write("v.csv", f"patient_id,day,region\n1,{FIRST},A\n"), "--from", FIRST, "--to", LAST)
+cluster.cli(
+    "load", "v", lab.write("v.csv", f"patient_id,day,region\n1,{FIRST},A\n"), "--from", FIRST, "--to", LAST
+)
 
 
 def cost(where: str) -> float:
     sql = f"SELECT region, COUNT(DISTINCT patient_id) FROM v {where} GROUP BY region"
-    status, quote = cluster.http("POST", "/v1/quote", ada, {"sql": sql, "from": FIRST, "to": LAST, "error": "50"})
+    status, quote = cluster.http(
+        "POST", "/v1/quote", ada, {"sql": sql, "from": FIRST, "to": LAST, "error": "50"}
+    )
     assert status == 200, quote
     return float(quote["cost"])
 

@@ -1,5 +1,5 @@
-"""A drug does nothing, and being 65 or older confounds it. The analyst gives the true score, with the band written as age / 65.
-That integer division must not be taken for a weight.
+"""A drug does nothing, and being 65 or older confounds it. The analyst gives the true score, with the band
+written as age / 65. That integer division must not be taken for a weight.
 
 The control writes the same band as FLOOR(age / 65).
 """
