@@ -5,97 +5,95 @@ The missed figures and older leads in [the aims of 0.6.0](aims-of-0.6.0.md) stil
 
 ## Fixed
 
-Outside testers left 142 scripts that each show a bug of 0.6.0. Each has said right since its fix, one as [an adapted copy](#tests-that-were-changed).
-**They were last run together at 1e88682b,** before the work on speed, as were the 355 scripts of earlier releases' bugs.
+Outside testers left 142 scripts that each show a bug of 0.6.0. Each has said right since its fix, one as [an adapted copy](#tests-that-were-changed). They and the 355 scripts of earlier bugs were last run together at 2a3c9f8f.
+SCRIPTS
 
-| Kind | Scripts | Where its rule is kept |
-|---|---|---|
-| Three stores | 11 | [Growth](growing-a-vault.md), and a simulation of labels and copying |
-| Held loads, rollbacks, healing | 6, 5, 3 | [Rewritten loads](rewriting-held-loads.md), [salvage](salvage-with-a-vault.md), [booting](booting-in-an-outage.md) |
-| Folders | 12 | [Years of spans](years-of-spans.md), and a model of a hospital's nights |
-| Patients | 9 | [One history](one-history.md), [paid totals](paid-totals.md) |
-| Statistics | 19 | [Measured intervals](measured-intervals.md) |
-| SQL, connections | 12, 13 | [The planner's assumptions](what-the-planner-assumes.md), [path and zone](a-connections-meaning.md) |
-| Vocabulary, memory, waiting | 8, 7, 10 | Mended one by one |
-| Charges, audit, access | 9, 5, 5 | Mended one by one |
-| Queues, age | 4, 4 | [Room for short jobs](room-for-short-jobs.md), [uploads](resuming-uploads.md), [catch-ups](narrow-catch-ups.md), [a year of jobs](long-history.md) |
+| Kind | Where its rule is kept |
+|---|---|
+| Stores, held loads, rollbacks | [Growth](growing-a-vault.md), [rewritten loads](rewriting-held-loads.md), [salvage](salvage-with-a-vault.md), [booting](booting-in-an-outage.md), [users' numbers](users-numbers.md) |
+| Folders, patients | [Years of spans](years-of-spans.md), [one history](one-history.md), [paid totals](paid-totals.md) |
+| Statistics, SQL, connections | [Measured intervals](measured-intervals.md), [the planner's assumptions](what-the-planner-assumes.md), [empty values](groups-of-empty-values.md), [path and zone](a-connections-meaning.md) |
+| Memory, queues, age | [Largest inputs](largest-inputs.md), [room for short jobs](room-for-short-jobs.md), [uploads](resuming-uploads.md), [a year of jobs](long-history.md) |
+| Waits and IDs, **only with a vault** | [Vetoes](vetoes.md) end a silent home's holds, [stand-ins](stand-ins-for-rows.md) fetch absent rows, and [intents](intents.md) keep one job for an ID. |
+| Vocabulary, waiting, charges, audit, access, the console | Mended one by one |
 
-The console's seven faults are mended too, as are about a dozen older known bugs.
+The code for running beside 0.5.0 is deleted. The fault tests end with both verifiers, except those of `test/restore` that start their own cluster or leave it stopped or broken.
 
 ## Open
 
-**Speed.** [The manual](../docs/performance.md) has the figures, and [this table](where-the-time-goes.md#release-070) what stands in the way. These are missed:
-
-| Figure | Now | Wanted |
-|---|---|---|
-| With 40 shards: the peak over 0.6.0's; the median; a zone's return | 1.33; 207 to 255 ms; 2.8 s. One shard meets all three. | 1.5; 200 ms; 2 s |
-| Answers after a power cut | 11 s, and a minute for cohorts | 5 s |
-| The slowest job beside a night's loads | 2.2 to 2.5 s | 2 s |
-| Draining 250,000 waiting jobs; a small node's slabs of 110 years | Minutes each | |
-
-[An untested patch](trials/young-nodes-ask-only-keepers.patch) may shorten the power cut. The standard mix's peak was not timed again, the loss of a vault's store only on a starved machine, and one node's cohort mix only against 6ba770c1.
+**Before the release:** save this release's data for the upgrade tests, run [the check from outside](outside-check-of-0.7.0.md) again, make the manual's pages agree, and time the main job. **No fix since 2a3c9f8f was timed on the main job.**
 
 | Losses, caps, leaks and wrong answers | Why it is open |
 |---|---|
-| **New in this release:** a leader that can't ship may [sweep a paused leader's snapshot](resuming-uploads.md) | It is the price of serving again from a full vault. It has no test. |
-| [Derived slabs drift](bugs/lanes-moved.md) beyond the delay's argument | **Not tried.** No timing shows it. |
-| An effect can't see a cheap score's noise | [Half mended](measured-intervals.md) |
-| Float ties, NULLs of a column that is not `nullable`, ends beyond `max`, groups that only limits rule out | [Two have a proof, and two a failed trial](what-the-planner-assumes.md#what-stays-wrong). Tables of 32 digits were not built. An outer mean still counts an empty group if its search passes 10 million steps. |
-| A key that two sources share | [It now has a note](bugs/key-that-two-sources-share.md), and still differs from PostgreSQL. |
-| An outer query's digits | Not tried, and no example is known |
-| Files that are byte for byte a sound one's; an untold sender; overlapping spans | [Narrowed, or argued](stating-what-files-are-like.md) |
-| A merge's rows beyond one patient's limits; two IDs of one person | [Argued to be forced](one-history.md) |
-| A restore from two stores; decay in the vault; an erased row that a proxy holds | Narrowed, or proven. [Drafts on S3](bugs/erased-rows-arrive-late.md#what-is-left-and-the-fix-that-failed) cost too much. |
-| With no vault, a lost user's number is reused, and a lost load that cut buckets is only reported | Hashing names is **left to try.** [The rest has proofs](what-a-rollback-must-cost.md). |
-| IDs that 0.6.0 merged, in tables of patients | Their rows' origin was never stored. |
+| One patient's rows stop or hold a load. | [Narrowed](holding-one-patient.md). The whole design was argued to give wrong counts with no note, and **was not built.** |
+| Overruns and the time of loads; set bits and shapes | [No reserve can pay](paying-for-overruns.md), by calculation. Overruns are rarer. The last two were not tried. |
+| A token times its trial. | [Narrowed](bugs/token-times-its-trial.md). Replying before the trial is **left to try.** |
+| An `id` that another patient has elsewhere; keys that differ in case | [A note](bugs/id-of-another-patient-has-no-note.md), and [an argument](bugs/keys-that-differ-in-case.md). The numbers still differ from PostgreSQL's. |
+| Float ties, ends beyond `max`, and some empty groups in outer means | [Proofs, and a trial](what-the-planner-assumes.md#what-stays-wrong). Tables of 32 digits were only priced. |
+| A vault that goes back can lose a veto, and pass a cap, if the holder is down too. | **New in this release.** [Narrowed](bugs/faults-of-vetoes.md). Rolling a vault back is outside the promises. |
+| Clones on a full vault can spoil a snapshot. | **New in this release.** [Narrowed](resuming-uploads.md#why-that-is-safe). Closing it would leave a vault that 0.6.0 filled full. |
+| Files that are byte for byte a sound one's; an untold sender; overlapping spans; a week of float dates | [Narrowed, or argued](stating-what-files-are-like.md) |
+| A merge's rows beyond one patient's limits; two IDs of one person; IDs that 0.6.0 merged | [Argued to be forced](one-history.md) |
+| A restore from two stores; decay in the vault; an erased row that a proxy holds; all that needs no vault | Narrowed, or [proven](what-a-rollback-must-cost.md) |
 
-**Not tried yet:**
+**Stops and waits with no fix tried:** a commit's memory is not admitted, stored counters of slices, half a folder, a hung listing at the start, a century of slabs on a small node, open-ended ranges that need every shard, and a rebuilt shard that waits for another (new, with vetoes). [Other waits are argued](waits-that-stay.md).
+DRAIN
 
-- The leaks through stopped or held loads, overruns and the time of loads; set bits and shapes.
-- The protocols that would end three waits through the vault, and the README's other waits and hangs.
-- Making the weaker tests of 0.6.0 strict again, running both verifiers after every fault test, and a test of each route's largest input.
-- Deleting the code for running beside 0.5.0, and saving this release's data for the upgrade tests.
+**With no test or README line:** a job that is waiting when a second sender first loads counts a shared key twice; 0.6.0's noiseless answers with lost digits can be reused; a hold older than its home's summary waits; the console takes `finishing` for answered, which a veto can undo; the catalog's log is replayed at each start; in a burst, 11 of 299 jobs paid and got 503, though each retry got its answer.
 
-**Mended by guards, and not yet by one rule:** a question still has more than one identity, the time zone is applied to tokens and not in the binder, and a store's tag can be empty.
+**Not one rule:** a question has [more than one identity](one-identity.md), and the time zone is [applied to tokens](a-connections-meaning.md). Both were argued, and neither was built. TYPES
 
-**Leads:** a backfill moves a shared table's ages; a cancellation races with its job's arrival; no health check compares lineages; CSV of float dates under `--allow-empty-days`; salvage with fees;
-[a merge's pause has no cap](health-under-loads.md), so health can take minutes; `likelyRows` is far too high under `protect: day`; up to 11 of 3,800 jobs at a peak paid and got 503 in earlier builds.
+**Leads:** a backdated `catalog_version`; `keys` damaged in all three stores; `ration usage` omits lost users; two vouched nodes froze when the third returned; `cluster remove` timed out once beside loads; three stores assume clocks within an hour; on 1 GiB, a `map` of 70,000 entries fills the room for schemas in 13 updates; voiding many charges may be quadratic; `likelyRows` is too high under `protect: day`.
+
+**Speed.** [The manual](../docs/performance.md) has the figures, and [this table](where-the-time-goes.md#release-070) what stands in the way. These were missed:
+
+| Figure | At 90b61994 | Wanted |
+|---|---|---|
+| With 40 shards: the peak over 0.6.0's; the median; a zone's return | 1.33; 207 to 255 ms; 2.8 s. One shard meets all three. | 1.5; 200 ms; 2 s |
+| Answers after a power cut, which [an untested patch](trials/young-nodes-ask-only-keepers.patch) may shorten | 11 s, and a minute for cohorts | 5 s |
+| The slowest job beside a night's loads | 2.2 to 2.5 s | 2 s |
 
 ## What fixes cost
 
 | Fix | Cost |
 |---|---|
-| Measured intervals | Against no noise, curves are 1.6 times as wide (1.3 before), and effects and fits 1.3 to 1.4 (1.1 to 1.25). A cap buys 25 studies (28 before), or by calculation about 13 at the old widths. A Table 1 of 36 numbers and 51 curves take two to three times as long. |
-| Every table of a folder is tried first | About 10% more of the nodes' processors for a first OMOP load |
-| The vault decides | Rebooted groups serve nothing in its outage. Each binding command waits for one more write. |
-| Stores are compared after a crash | They are `behind` for some seconds, and erasures wait for that. |
-| Erasures suspend paid totals, and rewrite held loads | Jobs pay until a steward chooses. An unreadable held load stops an erasure until it is dismissed. |
-| A checksum for each page of a vocabulary | 4% of planning a new concept set |
-| The delay in lanes covers every tier | About 4% of a node's time |
+| Measured intervals | Against no noise, curves are 1.6 times as wide (1.3 before), and effects and fits 1.3 to 1.4 (1.1 to 1.25). A cap buys 25 studies (28 before), or by calculation about 13 at the old widths. A given `log_odds` no longer halves an effect's cost. |
+| **Intents** | With several shards and a vault, a self-chosen ID gets 71% to 85% of a bound ID's peak with 4 shards, and **28% to 41% with 12 to 40.** A lone job takes 1.5 to 2.6 times as long. **`ration bench` now binds its IDs, as the clients do, so it does not show this.** |
+| Groups of empty values | Without `nullable`, a wide count of patients [pays for one more group](groups-of-empty-values.md#what-it-costs), and 0.6.0's grouped answers are paid for again. |
+| A key with several senders | Counting or grouping by it alone is refused until the schema says `global: true`. |
+| Vetoes | Up to 1% more bytes to the vault. A replacing load can wait for one more write. |
+| Largest inputs | Under 4 GiB, large plans run one at a time, and uploads and schemas have a share of memory. |
+| Tokens' loads | They take 0.75 s, not 0.5, and all are held after five unsettled stops. |
+| The vault decides | Rebooted groups serve nothing in its outage. Each binding command waits for one more write. Stores are `behind` for some seconds after a crash. |
+| Erasures suspend paid totals | Jobs pay until a steward chooses. |
+| Trying a folder first; checksums of vocabularies; the delay in lanes | 10% of a first OMOP load; 4% of planning a concept set; 4% of a node's time |
 | Room for short jobs | Long jobs get half of a node's window, and a lone burst drains 15% slower. |
 
 ## What the latest testers found
 
-Eight earlier testers found 11 bugs of 0.6.0, and 22 around the first fixes. All are mended but the shared key. A merged patient's night is still held, and a flag now accepts it.
+Ten earlier testers found 36 bugs. The latest eight found 33:
 
-Two more had half an hour on the work on speed:
+| Part | Found | Now |
+|---|---|---|
+| A record against the promises | A wrong clock ended a project. | Mended |
+| The clients | Ten, of which four were wrong counts after merges, named feeds or shared IDs | Mended, but one has only a note |
+| The operator's tools | A stale alarm, and a stall of 36 s | Mended |
+| Vetoes | **Five new bugs,** one a passed cap | Four mended or narrowed |
+| Intents and loads | Six, **three of them new:** a wrong count, held nights and refused jobs | Five mended |
+| The planner's fixes | Four, one **a new wrong effect** | QUERIES |
+| The vault's fixes | Four, of which none lost data | Mended |
+| Largest inputs, and the fixes of vetoes | A new cut of slow replies | Mended |
 
-| Part | Found |
-|---|---|
-| The ledger and the vault | New forms of accounts were written in mid-upgrade, so a node of 0.6.0 showed no spend, and could not go back. Mended. |
-| Scans and statistics | [An outer mean counted an empty group](bugs/outer-mean-counts-an-empty-group-of-one-column.md), as in 0.6.0, which is mended. Slabs drift, which is open. About 12,000 answers matched DuckDB. |
-
-**No tester has tried** those two fixes, narrow catch-ups, second copies of swaps, regaining loads beside whole files, the newest fixes of files and merges, faults against dispatchers, spread leaders, or a leader that stays in an outage.
-The shorter delays rest on times from one kind of processor. Memory admission and the audit's sums were only read. The first statistics' privacy argument was written after its code.
+**No tester has tried** the fixes in the last five rows, [the hash of the catalog's history](bugs/fork-hides-behind-a-repeated-change.md), the clock of projects, stored allowances of builds, or R's views. Room for merges, sluggish disks, salvage with fees and five small fixes of the vault were only read.
 
 ## Tests that were changed
 
-`failed-payment-for-lanes-cancels-new-jobs` can't run as it was, since it demands release 6. Its copy accepts a later one.
-A second reader went through all changed tests, confirmed that copy, and made four tests of the statistics strict again. These are still **weaker:**
+`failed-payment-for-lanes-cancels-new-jobs` demanded release 6, and its copy accepts a later one. A second reader [restored or confirmed the weakened tests](strict-tests.md), and read all changes up to f053f2ad. These are still **weaker:**
 
-- Two limits on widths (1.2 for 1.15, and 0.75 for 0.8), and the hard family's allowance for chance. One mean's test runs without noise, and `TestRegressionsAgreeWithR` accepts any single note.
-- The oracle of outer queries accepts a range where a key is NULL. The bucket's model no longer runs the merges of 0.6.0.
-- `cut-file-loads` shows only a cut at a row's end. The three stores' simulation runs 8 seeds. The suite skips scripts that are marked `large`.
+- `test/limits` ignores `node_failure` unless it is given `-all`. One bound on Poisson's widths is 0.78, not 0.8.
+- Only long rounds of `test/together` demand three copies of every file. The model of spans runs 16 of 150 steps, and the suite skips scripts that are marked `large`.
+- The simulation did not catch a planted mistake in intents, which only their model does.
+- Nobody has read most of the adapted scripts of earlier releases, or the changes to tests after f053f2ad.
 
 ## Failures of the whole suite
 
@@ -112,5 +110,9 @@ A second reader went through all changed tests, confirmed that copy, and made fo
 | 58ecb389 | `test/together`: members refused | [Its workload outgrew their project](bugs/members-ask-beyond-their-project.md). A second reader confirmed the fix. |
 | The same | `TestAJobIsRefusedOnceItMayQueueNoLonger`, `TestTheNewestDaysOfALargeDatasetNeedAFewCalls` | Two new bugs: a wait for a lull ignored its deadline, and copies of the newest days were dispatched. Both are mended. |
 | 08369e64 | `TestWithNoAllowanceARestoreUndoesNothingThatWasSaidInAnOutage` | [A hand-back in the outage](bugs/hand-back-in-an-outage-hides-balances.md). Mended. |
-
-`test/together` also fails on starved cores, when [merges fall behind](health-under-loads.md) for over 300 s. That is not mended.
+| 2316e6fd, at a load of up to 630 | `TestVetoSeeds`, and a script of vetoes | Users' new numbers made a void charge break the chain. Mended. |
+| The same | Three tests of upgrades | Their old question is grouped, and such answers are no longer reused. They now show reuse by other questions. |
+| The same | `TestTheGroupsOfANewerTokenOutlastARollback` | [An old bug hid a fork of the catalog](bugs/fork-hides-behind-a-repeated-change.md), as inferred. Mended. |
+| The same | `test/together`, seed 885160: the cluster did not recover | **Not traced.** Its logs show only slow nodes and a slow vault. That round passed in the next run. |
+| f053f2ad | `TestSilentConnectionsMakeWayAndAreClosed` | Its small node now refuses an upload of 200 MiB at once. It now expects that, and then sends the most that the node takes. |
+| The same | `test/together`: a missing file in its harness | Another cluster's node had deleted a mark that the harness was about to delete. Mended. |
