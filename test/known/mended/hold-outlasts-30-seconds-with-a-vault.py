@@ -9,6 +9,7 @@ fits, and the other does not. The control ends the pause after the replies.
 # known: racy
 # known: slow
 
+import hashlib
 import json
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -24,7 +25,10 @@ visits(cluster, DAY_OF_SHARD_1, DAY_OF_SHARD_0)
 ann = cluster.user("ann")
 home, other = (members(shard) for shard in healthy(cluster)["shards"])
 assert not set(home) & set(other)
-BOTH, COSTS = (DAY_OF_SHARD_1, DAY_OF_SHARD_0), {"large": 0.5, "small": 0.125}
+BOTH = (DAY_OF_SHARD_1, DAY_OF_SHARD_0)
+# Other IDs wait for their claims first, by when the leader may have stepped down.
+BINDS = "-binds-" + hashlib.sha256("\n".join([*BOTH, COUNT]).encode()).hexdigest()[:16]
+COSTS = {"large" + BINDS: 0.5, "small" + BINDS: 0.125}
 replies = [cluster.decided_job(ann, "warm", COUNT, *BOTH, home[0], rho=0.25)]
 
 
