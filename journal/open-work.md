@@ -41,7 +41,7 @@ DRAIN
 
 **With no test or README line:** a job that is waiting when a second sender first loads counts a shared key twice; 0.6.0's noiseless answers with lost digits can be reused; a hold older than its home's summary waits; the console takes `finishing` for answered, which a veto can undo; the catalog's log is replayed at each start; in a burst, 11 of 299 jobs paid and got 503, though each retry got its answer.
 
-**Not one rule:** a question has [more than one identity](one-identity.md), and the time zone is [applied to tokens](a-connections-meaning.md). Both were argued, and neither was built. TYPES
+**Not one rule:** a question has [more than one identity](one-identity.md), and the time zone is [applied to tokens](a-connections-meaning.md). Both were argued, and neither was built. TYPESX
 
 **Leads:** a backdated `catalog_version`; `keys` damaged in all three stores; `ration usage` omits lost users; two vouched nodes froze when the third returned; `cluster remove` timed out once beside loads; three stores assume clocks within an hour; on 1 GiB, a `map` of 70,000 entries fills the room for schemas in 13 updates; voiding many charges may be quadratic; `likelyRows` is too high under `protect: day`.
 
@@ -80,7 +80,7 @@ Ten earlier testers found 36 bugs. The latest eight found 33:
 | The operator's tools | A stale alarm, and a stall of 36 s | Mended |
 | Vetoes | **Five new bugs,** one a passed cap | Four mended or narrowed |
 | Intents and loads | Six, **three of them new:** a wrong count, held nights and refused jobs | Five mended |
-| The planner's fixes | Four, one **a new wrong effect** | QUERIES |
+| The planner's fixes | Four, one **a new wrong effect** | Mended, but for rare impossible groups |
 | The vault's fixes | Four, of which none lost data | Mended |
 | Largest inputs, and the fixes of vetoes | A new cut of slow replies | Mended |
 
