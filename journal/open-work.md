@@ -41,7 +41,7 @@ DRAIN
 
 **With no test or README line:** a job that is waiting when a second sender first loads counts a shared key twice; 0.6.0's noiseless answers with lost digits can be reused; a hold older than its home's summary waits; the console takes `finishing` for answered, which a veto can undo; the catalog's log is replayed at each start; in a burst, 11 of 299 jobs paid and got 503, though each retry got its answer.
 
-**Not one rule:** a question has [more than one identity](one-identity.md), and the time zone is [applied to tokens](a-connections-meaning.md). Both were argued, and neither was built. TYPESX
+**Not one rule:** a question has [more than one identity](one-identity.md), and the time zone is [applied to tokens](a-connections-meaning.md). Both were argued, and neither was built. 43 types have over 100 methods with those that they embed, up to 233. Release 0.6.0 had 38, up to 207. A test now lets none grow.
 
 **Leads:** a backdated `catalog_version`; `keys` damaged in all three stores; `ration usage` omits lost users; two vouched nodes froze when the third returned; `cluster remove` timed out once beside loads; three stores assume clocks within an hour; on 1 GiB, a `map` of 70,000 entries fills the room for schemas in 13 updates; voiding many charges may be quadratic; `likelyRows` is too high under `protect: day`.
 
