@@ -5,8 +5,8 @@ The missed figures and older leads in [the aims of 0.6.0](aims-of-0.6.0.md) stil
 
 ## Fixed
 
-Outside testers left 142 scripts that each show a bug of 0.6.0. Each has said right since its fix, one as [an adapted copy](#tests-that-were-changed). They and the 355 scripts of earlier bugs were last run together at 2a3c9f8f.
-SCRIPTS
+Outside testers left 142 scripts that each show a bug of 0.6.0. All 142 said right at 27db6fd4, in one pass. So did 344 of the 355 scripts of earlier bugs.
+Nine of the others say what they said at 0.6.0. `old-days-stay-locked-past-the-horizon` missed steps on the overloaded machine, and then said right twice. `update-during-upgrade-ends-old-nodes` **can no longer run,** since it mixes this release with 0.5.0.
 
 | Kind | Where its rule is kept |
 |---|---|
@@ -17,11 +17,12 @@ SCRIPTS
 | Waits and IDs, **only with a vault** | [Vetoes](vetoes.md) end a silent home's holds, [stand-ins](stand-ins-for-rows.md) fetch absent rows, and [intents](intents.md) keep one job for an ID. |
 | Vocabulary, waiting, charges, audit, access, the console | Mended one by one |
 
-The code for running beside 0.5.0 is deleted. The fault tests end with both verifiers, except those of `test/restore` that start their own cluster or leave it stopped or broken.
+The code for running beside 0.5.0 is deleted, and a new node that meets nodes of 0.5.0 ends them. The fault tests end with both verifiers, except those of `test/restore` that start their own cluster or leave it stopped or broken.
 
 ## Open
 
-**Before the release:** save this release's data for the upgrade tests, run [the check from outside](outside-check-of-0.7.0.md) again, make the manual's pages agree, and time the main job. **No fix since 2a3c9f8f was timed on the main job.**
+**Before the release:** save this release's data for the upgrade tests, run [the check from outside](outside-check-of-0.7.0.md) again, make the manual's pages agree, and time the fixes on many machines.
+On four cores the cohort mix gave 191, 185 and 193 jobs a second at 86ab085a, against 160, 150 and 165 for 0.6.0, in turn. Its median wait was 52 ms against 48, and no checked answer was wrong. Nothing else was timed again.
 
 | Losses, caps, leaks and wrong answers | Why it is open |
 |---|---|
@@ -37,7 +38,7 @@ The code for running beside 0.5.0 is deleted. The fault tests end with both veri
 | A restore from two stores; decay in the vault; an erased row that a proxy holds; all that needs no vault | Narrowed, or [proven](what-a-rollback-must-cost.md) |
 
 **Stops and waits with no fix tried:** a commit's memory is not admitted, stored counters of slices, half a folder, a hung listing at the start, a century of slabs on a small node, open-ended ranges that need every shard, and a rebuilt shard that waits for another (new, with vetoes). [Other waits are argued](waits-that-stay.md).
-DRAIN
+250,000 waiting jobs drained in about 290 s in one run on four busy cores, which is too near five minutes to call mended.
 
 **With no test or README line:** a job that is waiting when a second sender first loads counts a shared key twice; 0.6.0's noiseless answers with lost digits can be reused; a hold older than its home's summary waits; the console takes `finishing` for answered, which a veto can undo; the catalog's log is replayed at each start; in a burst, 11 of 299 jobs paid and got 503, though each retry got its answer.
 
@@ -88,12 +89,12 @@ Ten earlier testers found 36 bugs. The latest eight found 33:
 
 ## Tests that were changed
 
-`failed-payment-for-lanes-cancels-new-jobs` demanded release 6, and its copy accepts a later one. A second reader [restored or confirmed the weakened tests](strict-tests.md), and read all changes up to f053f2ad. These are still **weaker:**
+A second reader [restored or confirmed the weakened tests](strict-tests.md), and read all changes up to f053f2ad. These are still **weaker:**
 
 - `test/limits` ignores `node_failure` unless it is given `-all`. One bound on Poisson's widths is 0.78, not 0.8.
 - Only long rounds of `test/together` demand three copies of every file. The model of spans runs 16 of 150 steps, and the suite skips scripts that are marked `large`.
 - The simulation did not catch a planted mistake in intents, which only their model does.
-- Nobody has read most of the adapted scripts of earlier releases, or the changes to tests after f053f2ad.
+- Nobody has read most of the adapted scripts of earlier releases, or most changes to tests after f053f2ad.
 
 ## Failures of the whole suite
 
@@ -116,3 +117,5 @@ Ten earlier testers found 36 bugs. The latest eight found 33:
 | The same | `test/together`, seed 885160: the cluster did not recover | **Not traced.** Its logs show only slow nodes and a slow vault. That round passed in the next run. |
 | f053f2ad | `TestSilentConnectionsMakeWayAndAreClosed` | Its small node now refuses an upload of 200 MiB at once. It now expects that, and then sends the most that the node takes. |
 | The same | `test/together`: a missing file in its harness | Another cluster's node had deleted a mark that the harness was about to delete. Mended. |
+| The same | `hold-outlasts-30-seconds-with-a-vault` could not run. | Since intents, its jobs' IDs were claimed first, and its leader stepped down before any hold. It now binds them. |
+| 86ab085a | `bench/peer-postgres` | Outside scripts that ran beside it had taken its port. |

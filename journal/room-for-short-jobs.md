@@ -103,6 +103,9 @@ A pass now grants up to a quarter of the queue beyond those, and skips the searc
 Three nodes shared four busy cores, in one run each. After four minutes 81,000 jobs had been charged before, and 184,000 after. The leader's memory reached 2.3 GB of its 4, against 1.5.
 **That still misses five minutes for all.** Checking a sliced job takes about 45 µs and charging it 160, mostly in `slicing.appendJoined`, and nothing is charged while a pass ranks.
 
+That join now makes no call for each step, and sizes its result once. By itself, 40,000 such checks and charges took 5.1 to 5.6 s of a processor, against 7.2 to 8.1. A queue of 80,000 drained about a tenth sooner, in one run each.
+All 250,000 then took about 290 s on four cores that a whole test suite shared, in one run.
+
 ## A burst can still pay and get 503
 
 A request waits for a paid answer until its `wait` ends, and for at least 8 s. Nothing refuses a job because those ahead of it will take longer than that. In one burst of 299 counts of 220,000 groups each, with no `wait`, on three nodes that shared four busy cores, 239 were answered, 49 got a free 429, and 11 paid and got 503 `finishing`.
