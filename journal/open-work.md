@@ -44,7 +44,7 @@ On four cores the cohort mix gave 191, 185 and 193 jobs a second at 86ab085a, ag
 
 **Not one rule:** a question has [more than one identity](one-identity.md), and the time zone is [applied to tokens](a-connections-meaning.md). Both were argued, and neither was built. 43 types have over 100 methods with those that they embed, up to 233. Release 0.6.0 had 38, up to 207. A test now lets none grow.
 
-**Leads:** a backdated `catalog_version`; `keys` damaged in all three stores; `ration usage` omits lost users; two vouched nodes froze when the third returned; `cluster remove` timed out once beside loads; three stores assume clocks within an hour; on 1 GiB, a `map` of 70,000 entries fills the room for schemas in 13 updates; voiding many charges may be quadratic; `likelyRows` is too high under `protect: day`.
+**Leads:** steady traffic over a vault with writes of 12 s may starve jobs across shards; a backdated `catalog_version`; `keys` damaged in all three stores; `ration usage` omits lost users; two vouched nodes froze when the third returned; `cluster remove` timed out once beside loads; three stores assume clocks within an hour; on 1 GiB, a `map` of 70,000 entries fills the room for schemas in 13 updates; voiding many charges may be quadratic; `likelyRows` is too high under `protect: day`.
 
 **Speed.** [The manual](../docs/performance.md) has the figures, and [this table](where-the-time-goes.md#release-070) what stands in the way. These were missed:
 
@@ -119,3 +119,4 @@ A second reader [restored or confirmed the weakened tests](strict-tests.md), and
 | The same | `test/together`: a missing file in its harness | Another cluster's node had deleted a mark that the harness was about to delete. Mended. |
 | The same | `hold-outlasts-30-seconds-with-a-vault` could not run. | Since intents, its jobs' IDs were claimed first, and its leader stepped down before any hold. It now binds them. |
 | 86ab085a | `bench/peer-postgres` | Outside scripts that ran beside it had taken its port. |
+| The same, stopped before its races and planted bugs had ended | `TestAJobAcrossShardsRunsOverAVaultWhoseWritesTakeTwelveSeconds` | [A new bug](bugs/faults-of-intents.md#a-slow-vault-kept-two-shards-writing). Mended, and no tester has tried that. |

@@ -1,4 +1,4 @@
-# Three faults of intents
+# Four faults of intents
 
 **Found by** a tester of job IDs, in the hour after [intents](../intents.md) were built.
 
@@ -9,3 +9,16 @@
 | A list showed a paid job as `unavailable`. | It preferred the intent of a try that had lost the ID. | An intent is listed only if the index has no job under its ID. | `list-shows-a-refused-try-in-place-of-the-paid-job.py` |
 
 **Cost.** With an allowance, while a shard is down and the vault has just gone silent, a job with a self-chosen ID can wait 10 s, and not 2.
+
+## A slow vault kept two shards writing
+
+**Found by** a run of the whole CI, in `TestAJobAcrossShardsRunsOverAVaultWhoseWritesTakeTwelveSeconds`.
+
+**How it showed.** A job across shards still waited after five minutes. In twelve more runs it took 104 to over 260 s, where eight runs from before intents all took about 115.
+
+**Cause.** A home tells a shard its IDs again until an acknowledgement is shipped. Over a slow vault none is, so it did that every two seconds, and each time cost a write. With no repeats, eight runs took 98 to 112 s. Turning off vetoes, sweeps or intents' files changed nothing.
+Why a shard that never stops writing keeps such a job waiting **was not traced,** so steady traffic over such a vault may do the same.
+
+**Fix.** A shard says if its vault is only slow, and the home then waits three minutes. A pause that grew with every try was built first, and made a home late to settle after a plain outage.
+
+**Cost.** After a slow spell, intents and updates of lookups can take three minutes to settle.

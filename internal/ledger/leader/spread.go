@@ -24,15 +24,17 @@ const unloggedBytes = 1 << 10
 const mostRidingBytes = 16 << 10
 
 // repeatPause spaces the tries to tell a shard again what it has acknowledged in an outage of the vault.
-const repeatPause = 2 * time.Second
+// A slow vault ships no try in time, and each costs a write, so that shard would never stop writing without slowRepeatPause.
+const repeatPause, slowRepeatPause = 2 * time.Second, 3 * time.Minute
 
 // spreading is how far a leader has got with one shard.
 type spreading struct {
 	// The shard has logged the arrivals before next, and no restore can take those before kept from it.
-	next, kept state.Position
-	repeatedAt time.Time
-	calling    bool
-	dueAt      time.Time
+	next, kept  state.Position
+	repeatedAt  time.Time
+	repeatPause time.Duration
+	calling     bool
+	dueAt       time.Time
 	// readySince is when the next call began to wait for a ride, or zero.
 	readySince time.Time
 	// learning says that a message from that shard is on its way into this one's log.
@@ -69,7 +71,7 @@ func (x *indexer) spreadIDs() {
 			continue
 		}
 		from := to.next
-		if x.gate.reach == budget.InReach && !x.recently(to.repeatedAt, repeatPause) {
+		if x.gate.reach == budget.InReach && !x.recently(to.repeatedAt, to.repeatPause) {
 			from = to.kept
 		}
 		listings, next := x.ArrivalsFrom(from)
@@ -98,7 +100,9 @@ func (x *indexer) spreadIDs() {
 				return
 			}
 			if reply.Unshipped {
-				to.repeatedAt = x.now
+				if to.repeatedAt, to.repeatPause = x.now, repeatPause; reply.VaultIsSlow {
+					to.repeatPause = slowRepeatPause
+				}
 				return
 			}
 			if to.kept = next; endsPage || next.Bytes-x.FirstUntold(shard).Bytes >= unloggedBytes {
@@ -163,6 +167,8 @@ func (x *indexer) learnFrom(from caller, listings []byte) {
 	}
 	x.proposals.openEntry(delay).add(pb.Encode(&pb.Command{Kind: &pb.Command_Learn{Learn: listings}}), func(r state.Result) {
 		home.learning = false
-		x.gate.atGate(func(shipped bool) { x.mail.post(from, &pb.Reply{Status: r.Status, Unshipped: !shipped}) })
+		x.gate.atGate(func(shipped bool) {
+			x.mail.post(from, &pb.Reply{Status: r.Status, Unshipped: !shipped, VaultIsSlow: x.gate.reach == budget.Slow})
+		})
 	})
 }

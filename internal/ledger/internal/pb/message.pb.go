@@ -2430,6 +2430,8 @@ type Reply struct {
 	Ticket  uint64   `protobuf:"fixed64,175,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// To a learn, or a round that awaits the vault: the vault lacks the entry, so a restore could forget those IDs.
 	Unshipped bool `protobuf:"varint,176,opt,name=unshipped,proto3" json:"unshipped,omitempty"`
+	// With that, of IDs that were told: the vault is only slow, so telling them again soon would not help.
+	VaultIsSlow bool `protobuf:"varint,231,opt,name=vault_is_slow,json=vaultIsSlow,proto3" json:"vault_is_slow,omitempty"`
 	// See Read.reuse. It has only the stored answer's key, if there is one.
 	Reusable *Draw `protobuf:"bytes,30,opt,name=reusable,proto3" json:"reusable,omitempty"`
 	// If there is none: the scales of the answers that the job could reuse if it asked for less, and of the whole answers that hold it.
@@ -2666,6 +2668,13 @@ func (x *Reply) GetTicket() uint64 {
 func (x *Reply) GetUnshipped() bool {
 	if x != nil {
 		return x.Unshipped
+	}
+	return false
+}
+
+func (x *Reply) GetVaultIsSlow() bool {
+	if x != nil {
+		return x.VaultIsSlow
 	}
 	return false
 }
@@ -3374,7 +3383,7 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\x04skip\x18\x03 \x01(\x04R\x04skip\x12\x12\n" +
 	"\x04uses\x18\x04 \x01(\bR\x04uses\x12!\n" +
 	"\fwaiting_from\x18\x05 \x01(\x04R\vwaitingFrom\x12%\n" +
-	"\x0eskipped_millis\x18\x06 \x01(\x03R\rskippedMillis\"\xdc\v\n" +
+	"\x0eskipped_millis\x18\x06 \x01(\x03R\rskippedMillis\"\x81\f\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x04R\x04call\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.ration.ledger.StatusR\x06status\x12\x16\n" +
@@ -3403,7 +3412,8 @@ const file_internal_ledger_internal_pb_message_proto_rawDesc = "" +
 	"\acreated\x18\x17 \x01(\bR\acreated\x12\x18\n" +
 	"\alacking\x18\x18 \x03(\rR\alacking\x12\x17\n" +
 	"\x06ticket\x18\xaf\x01 \x01(\x06R\x06ticket\x12\x1d\n" +
-	"\tunshipped\x18\xb0\x01 \x01(\bR\tunshipped\x12/\n" +
+	"\tunshipped\x18\xb0\x01 \x01(\bR\tunshipped\x12#\n" +
+	"\rvault_is_slow\x18\xe7\x01 \x01(\bR\vvaultIsSlow\x12/\n" +
 	"\breusable\x18\x1e \x01(\v2\x13.ration.ledger.DrawR\breusable\x12/\n" +
 	"\acoarser\x18. \x03(\v2\x15.ration.ledger.ScalesR\acoarser\x12<\n" +
 	"\x0ecoarser_wholes\x18/ \x03(\v2\x15.ration.ledger.ScalesR\rcoarserWholes\x126\n" +

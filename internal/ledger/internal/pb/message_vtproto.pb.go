@@ -2515,6 +2515,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VaultIsSlow {
+		i--
+		if m.VaultIsSlow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.Refunds) > 0 {
 		for iNdEx := len(m.Refunds) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Refunds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4490,6 +4502,9 @@ func (m *Reply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.VaultIsSlow {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11207,6 +11222,26 @@ func (m *Reply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VaultIsSlow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.VaultIsSlow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
