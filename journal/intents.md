@@ -73,7 +73,7 @@ A job with a bound ID pays one write to the vault while its index is down. A sha
 - **In an outage with no allowance,** a job is queued on its claims alone. If another shard is then restored without its claim, and is cut off from the job's home and its index before either has told it again, it can take the ID.
 - **IDs from before the upgrade or the vault** have no intents. They are safe once their home has told the other shards, which takes under a second while those are in touch. The same holds for intents that a rebuilt vault has lost, and for the last ones of a first store that fails while the vault grows to three.
 - **A list** reads up to 256 intents, so it still warns that it may be incomplete.
-- **An update that a shard's outage has kept from settling** leaves its jobs asking their earlier homes, until five seconds after that outage, or three minutes after a slow vault.
+- **An update that a shard's outage has kept from settling** leaves its jobs asking their earlier homes, until five seconds after that outage, or three minutes after the vault was slow or away.
 - **A request whose days follow the clock, a load or a changed view** still asks every home that it could have had. No shard turns its earlier meanings away, so nothing can be settled.
 
 ## Options that lost

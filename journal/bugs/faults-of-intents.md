@@ -17,8 +17,9 @@
 **How it showed.** A job across shards still waited after five minutes. In twelve more runs it took 104 to over 260 s, where eight runs from before intents all took about 115.
 
 **Cause.** A home tells a shard its IDs again until an acknowledgement is shipped. Over a slow vault none is, so it did that every two seconds, and each time cost a write. With no repeats, eight runs took 98 to 112 s. Turning off vetoes, sweeps or intents' files changed nothing.
-Why a shard that never stops writing keeps such a job waiting **was not traced,** so steady traffic over such a vault may do the same.
+Why a further write can keep such a job waiting for minutes **was not traced,** so steady traffic over such a vault may do the same.
 
-**Fix.** A shard says if its vault is only slow, and the home then waits three minutes. A pause that grew with every try was built first, and made a home late to settle after a plain outage.
+**Fix.** A home repeats nothing until its own vault has been prompt for two minutes. A shard also says if its vault is only slow, and the home then waits three.
+That second rule alone left runs of up to 292 s among 16. So did a pause that grew with every try.
 
-**Cost.** After a slow spell, intents and updates of lookups can take three minutes to settle.
+**Cost.** After an outage or a slow spell, intents and updates of lookups can take two or three minutes to settle. A shard that is restored in that time hears again of the outage's IDs that much later.

@@ -27,14 +27,19 @@ const mostRidingBytes = 16 << 10
 // A slow vault ships no try in time, and each costs a write, so that shard would never stop writing without slowRepeatPause.
 const repeatPause, slowRepeatPause = 2 * time.Second, 3 * time.Minute
 
+// calmBeforeRepeats is how long a home's own writes must have been prompt. Over a slow vault even one more write can make a job miss its turn.
+const calmBeforeRepeats = 2 * time.Minute
+
 // spreading is how far a leader has got with one shard.
 type spreading struct {
 	// The shard has logged the arrivals before next, and no restore can take those before kept from it.
 	next, kept  state.Position
 	repeatedAt  time.Time
 	repeatPause time.Duration
-	calling     bool
-	dueAt       time.Time
+	// troubledAt is when this home last lacked the vault.
+	troubledAt time.Time
+	calling    bool
+	dueAt      time.Time
 	// readySince is when the next call began to wait for a ride, or zero.
 	readySince time.Time
 	// learning says that a message from that shard is on its way into this one's log.
@@ -67,11 +72,14 @@ func (x *indexer) spreadIDs() {
 	gap, ride := time.Duration(x.shards)*spreadGapPerShard, x.ridingTimeOfIDs()
 	for shard := range x.spreading {
 		to := &x.spreading[shard]
+		if x.gate.reach != budget.InReach {
+			to.troubledAt = x.now
+		}
 		if shard == x.index || to.calling || x.pending(to.dueAt, gap) || !x.mail.links[shard].downSince.IsZero() {
 			continue
 		}
 		from := to.next
-		if x.gate.reach == budget.InReach && !x.recently(to.repeatedAt, to.repeatPause) {
+		if !x.recently(to.troubledAt, calmBeforeRepeats) && !x.recently(to.repeatedAt, to.repeatPause) {
 			from = to.kept
 		}
 		listings, next := x.ArrivalsFrom(from)
