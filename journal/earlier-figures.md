@@ -217,3 +217,26 @@ that groups by day or by a sorting column takes up to 2 ns a row.
 | `65b81e37` | A file of 60 million rows in no order, with UUIDs, foreign timestamps and 10 million patients to join, was read and sorted in 9.0 s on a busy Zen 5 machine (`BenchmarkRead/export`). |
 
 The first two were started again for this release, as was `bench/aged`. Each was stopped after 100 to 140 s, with no result.
+
+## One core's scans, before release 0.7.0
+
+    go test ./internal/planes -run '^$' -bench ThreeYears -cpu 1 -benchtime 5x
+
+This is one core's time for three years of 60 million visits in 5 buckets. Each figure is the best of 5 runs on
+[the benchmarks' machine](../docs/performance.md#how-the-figures-are-taken), which has no AVX-512. Beside other work that floods
+the caches, scans took up to twice as long. `benchmark_test.go` has each shape's SQL. The limits assume a Zen 5 core's
+25 GB/s, and 0.3 ns for each row that is scattered.
+
+| Shape | Bytes a row | Limit, ms | Measured, ms |
+|---|---|---|---|
+| `mix-count` | 1.3 | 3 | 5 |
+| `mix-region` | 1.4 | 3 | 8 |
+| `mix-average` | 5.0 | 12 | 43 |
+| `mix-diagnosis` | 0.2 | 0.5 | 4 |
+| `five-terms` | 7.3 | 18 | 37 |
+| `sum` | 2.9 | 7 | 15 |
+| `variance` | 2.9 | 7 | 40 |
+| `count-facility`, which scatters | 1.0 | 18 | 31 |
+| `average-facility`, which scatters | 3.9 | 18 | 52 |
+| `median-cost-payer`, which scatters | 3.3 | 18 | 52 |
+| `distinct`, which scatters | 2.5 | 18 | 89 |

@@ -72,7 +72,7 @@ The 20 ns for each patient-day was added at the same time, since the benchmark c
 
 ## Speed
 
-[The manual](../docs/storage.md#speed) has the table, for 11,000 rows in a bucket's day. Times are for three years of 60 million rows on one core, and each change was measured by itself.
+[An older page](earlier-figures.md#one-cores-scans-before-release-070) has the table, for 11,000 rows in a bucket's day. Times are for three years of 60 million rows on one core, and each change was measured by itself.
 
 | Change | Before | After |
 |---|---|---|
