@@ -142,6 +142,9 @@ func (c *healer) salvage(ctx context.Context, history [][]byte) error {
 	if !c.passBarrier(ctx) {
 		return errors.New("the group has yet to confirm this node's copy")
 	}
+	if c.forked.Load() { // so what the group confirmed is itself a lost history
+		return ErrForked
+	}
 	own, err := c.log().after(1, math.MaxInt)
 	if err != nil {
 		return err

@@ -275,3 +275,12 @@ func TestAForkIsFoundThoughBothHistoriesEndInOneChange(t *testing.T) {
 		}
 	}
 }
+
+// The group that confirms the forked copy is that of the late disks, whose history then yields to another.
+func TestACopyThatWasJustSetAsideIsNotSalvagedAgainstItself(t *testing.T) {
+	cluster := catalogtest.New(t, 2, 1, 1)
+	addUser(t, cluster.Catalog(2), "ada")
+	if left := cluster.Catalog(2).SalvageBeforeStopping(); len(left) != 1 {
+		t.Errorf("the copies left for the next start to salvage are %q", left)
+	}
+}
