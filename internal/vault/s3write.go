@@ -61,6 +61,11 @@ func (t s3Transport) tryOnce(request *http.Request) (*http.Response, error) {
 		_ = reply.Body.Close()
 		return nil, err
 	}
+	if reply.StatusCode == http.StatusPreconditionFailed {
+		// MinIO now closes the connection without saying so, which would fail the next write. An unread body keeps it out of the pool.
+		_ = reply.Body.Close()
+		reply.Body = http.NoBody
+	}
 	if request.Method == http.MethodDelete && reply.Header.Get("X-Amz-Delete-Marker") == "true" && isVersion(reply.Header.Get("X-Amz-Version-Id")) {
 		t.hasHidden.Store(true)
 	}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"testing"
 	"time"
 
@@ -35,6 +36,17 @@ func TestARecordsHeadersDoNotLeaveBeforeItsBody(t *testing.T) {
 	if len(writes) != 1 || !bytes.HasSuffix(writes[0], record) {
 		t.Errorf("the request took %d writes", len(writes))
 	}
+}
+
+func TestAConnectionIsNotUsedAgainAfterAFailedCondition(t *testing.T) {
+	t.Parallel()
+	store := must(openStore(Place{URL: vaulttest.URL(vaulttest.MinIO(t), ""), Keys: testKeys}, 0))
+	must(store.Swap(t.Context(), "record", Absent, []byte("first")))
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{PutIdleConn: func(error) {
+		t.Error("the next call may get the connection, which MinIO is closing")
+	}})
+	_, err := store.Swap(ctx, "record", Absent, []byte("second"))
+	expect(t, "creating again", err, ErrChanged)
 }
 
 type watchedConn struct {
