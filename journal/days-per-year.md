@@ -74,7 +74,7 @@ stop until that day is loaded again. It then [counts against all who may have be
 ## Speed
 
 Patients' days are brought together through a second temporary file, in 512 parts by hash, so memory doesn't follow the rows.
-[The manual](../docs/loading.md#speed) has the figures. Two things showed only at 600 million visits, in single runs on a busy machine:
+[Another page](speed-of-loads.md#the-figures-of-040) has the figures. Two things showed only at 600 million visits, in single runs on a busy machine:
 
 | Change | Before | After |
 |---|---|---|
