@@ -86,4 +86,5 @@ After a lost record, a home that had unshipped charges waits for those jobs' oth
 - In an outage a list of jobs can show an unshipped charge as answered, and a job can be refused for the budget that it took. A veto undoes neither, and neither costs anything.
 - After a lost record, a home waits for a shard that is down. That shard may have vetoed the charge and spent the budget again, or taken its commit and seen it answered. The home can't tell, so it can neither ship nor void it.
 - A fold of an analyst's own account is inferred from their count of ranges. If one came after the charge, and refunded holds hide that, the account is too low by at most that slice.
+- A home that has committed nothing for three seconds [stops saying "unknown"](bugs/hold-stays-while-disks-hang.md), and so counts as silent.
 - A home that replies and can't ship says "unknown", and is not vetoed, or no job could outlast a slow vault. It [ships through another node](bugs/one-shards-outage-keeps-holds.md).

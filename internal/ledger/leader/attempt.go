@@ -505,9 +505,11 @@ func (l *leader) inquire(from caller, attempt *pb.Attempt) {
 	if l.IsNamedBy(attempt) {
 		outcome = l.outcomeAtHome(attempt.ID())
 	}
-	if outcome == pb.Outcome_OUTCOME_ABORTED {
+	switch {
+	case outcome == pb.Outcome_OUTCOME_ABORTED:
 		l.tellAbort(attempt, l.outcomeTo(from))
-	} else {
+	case outcome == pb.Outcome_OUTCOME_UNKNOWN && l.isStalled(): // a holder turns to the vault only if its home is silent
+	default:
 		l.tellOutcome(attempt, outcome, l.outcomeTo(from))
 	}
 }

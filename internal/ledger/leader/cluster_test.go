@@ -64,6 +64,7 @@ type member struct {
 	machine *Machine
 	term    uint64
 	down    bool
+	hung    bool        // its disks, so that no entry commits
 	checked []*pb.Reply // from nodes, for its next turn
 	applied uint64
 	vault   testVault
@@ -189,7 +190,7 @@ func (m *member) turn() {
 	m.machine.Receive(1, pb.Encode(&pb.Message{Replies: m.checked}))
 	m.checked = nil
 	m.ship()
-	if entry := m.machine.Turn(m.now); entry != nil {
+	if entry := m.machine.Turn(m.now); entry != nil && !m.hung {
 		m.commands += len(pb.DecodeEntry(entry).Commands)
 		m.apply(entry)
 	}

@@ -36,6 +36,7 @@ type entry struct {
 	applied  []func(state.Result) // one for each command, nil if nobody waits
 	barriers []func()
 	dueAt    time.Time
+	sentAt   time.Time
 	bytes    int
 	data     []byte
 }
@@ -106,10 +107,15 @@ func (p *proposals) nextEntry() []byte {
 		p.env.Wake(p.proposedAt.Add(gap).Sub(p.now))
 		return nil
 	}
-	p.inFlight, p.proposedAt = p.inFlight+1, p.now
+	p.inFlight, p.proposedAt, next.sentAt = p.inFlight+1, p.now, p.now
 	next.batch.Format, next.batch.NowMillis, next.batch.ClockMillis = p.WriteFormat(), p.now.UnixMilli(), p.clock.Milliseconds()
 	next.data = pb.EncodeEntry(&next.batch)
 	return next.data
+}
+
+// isStalled reports whether the log has long committed nothing. Raft keeps such a leader if the followers' disks only hang.
+func (p *proposals) isStalled() bool {
+	return p.inFlight > 0 && !p.recently(p.entries[0].sentAt, silence)
 }
 
 // pending reports whether a timer that was set at most longest ahead has yet

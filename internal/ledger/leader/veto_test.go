@@ -42,6 +42,10 @@ func (c *cluster) stallHome() silentHome {
 func (s silentHome) goSilent(duration time.Duration) {
 	s.run(time.Second)
 	s.home.down = true
+	s.consultFor(duration)
+}
+
+func (s silentHome) consultFor(duration time.Duration) {
 	for end := s.now.Add(duration); s.now.Before(end); s.run(100 * time.Millisecond) {
 		for _, doubt := range s.holder.machine.Doubts(1) {
 			s.record.Vetoes = doubt.Veto(s.record)
@@ -91,6 +95,16 @@ func TestAHolderVetoesASilentHomesChargeWhichThenWaitsAgain(t *testing.T) {
 	if s.wantState(s.lookup(twin), pb.State_STATE_REUSED); s.lookup(miser).State != pb.State_STATE_REFUSED {
 		t.Fatal("a job that could only reuse has run")
 	}
+}
+
+func TestAHoldEndsWhileItsHomeRepliesButCannotCommit(t *testing.T) {
+	s := newVetoCluster(t, noAllowance()).stallHome()
+	s.home.hung, s.home.vault.slow = true, false
+	s.begin(newJob("wide", 0, day.RunDays, 10))
+	s.consultFor(vetoAfter / 2)
+	s.wantBalance(0, 0, 10, 0)
+	s.consultFor(2 * vetoAfter) // the job takes a second hold, once the claim of its ID has failed
+	s.wantBalance(0, 0, 0, 0)
 }
 
 func TestAVoidChargeLeavesTheLogAsIfItHadNeverBeenThere(t *testing.T) {
