@@ -64,3 +64,12 @@ That would cost what it gains, unless one call covers two buckets. It needs one 
 ## Mistakes in the method
 
 Copying a vault's server with its bin of deleted files filled its disk. Putting the vault back while some nodes still ran froze the shards, as it should. Both runs were void.
+
+## After the last fixes
+
+Vetoes, intents and stand-ins came after these runs, and change what shards write and say to each other. One machine can't show what that costs where a job waits for the slowest of many shards and hosts. So two questions remain:
+
+1. Is the release as fast as 90b61994 on separate machines, and how does it compare with 0.6.0?
+2. Does a zone's cut, which now brings vetoes, still cost no wrong answer and leave a ledger that verifies?
+
+A quarter of the target answers both: 50 machines, 10 shards and 1.25 billion rows. Each machine then has as many rows and replicas as at full size, and one MinIO server holds the vault.

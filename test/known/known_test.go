@@ -34,7 +34,7 @@ const (
 	racy = "# known: racy\n"
 	// slow is for a script that takes over half a minute, much memory, or root.
 	slow = "# known: slow\n"
-	// large is for a script that takes minutes of several cores.
+	// large is for a script that takes minutes of several cores, or freezes disks.
 	large = "# known: large\n"
 	// movesClocks is for a script that gives a node its own uptime.
 	movesClocks = "# known: needs time namespaces\n"

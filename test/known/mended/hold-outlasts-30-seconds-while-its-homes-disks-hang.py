@@ -7,7 +7,7 @@ heartbeats, so its leader stays. The hold must end all the same. With --all, all
 The control also cuts those followers off, so that the leader steps down. It needs root and loop devices.
 """
 
-# known: slow
+# known: large
 
 import hashlib
 import json
