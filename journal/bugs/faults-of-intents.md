@@ -10,6 +10,16 @@
 
 **Cost.** With an allowance, while a shard is down and the vault has just gone silent, a job with a self-chosen ID can wait 10 s, and not 2.
 
+## A vault that refused only writes
+
+**Found by** a tester of the core. The fix in the table's second row had caused it.
+
+**How it showed.** Under the allowance `unlocked`, with a full or read-only vault and one shard down, every self-chosen ID got 503. So it did by default, if only the node that took the request could not write.
+
+**Cause.** A node's verdict of an outage rests on reads. With no verdict, it neither tried a peer nor used the allowance.
+
+**Fix.** Every call that fails is tried through the home's nodes. The vault counts as out if they all fail too, unless time ran out first. So a slow vault still excuses nothing. The script is `read-only-vault-refuses-own-ids-under-an-allowance.py`, and the table's first three still say right.
+
 ## A slow vault kept two shards writing
 
 **Found by** a run of the whole CI, in `TestAJobAcrossShardsRunsOverAVaultWhoseWritesTakeTwelveSeconds`.

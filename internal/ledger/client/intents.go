@@ -43,11 +43,11 @@ const (
 
 var settling = patience{outage: time.Second, total: 10 * time.Second}
 
-// A Vault returns the vault's files. Their calls fail with ErrVaultIsOut in an outage, and otherwise after a limit other than zero.
-// A node that has lost the vault goes through the nodes of a shard. The caller must call done.
+// A Vault returns the vault's files. A call that fails is tried through the nodes of a shard, and then fails with ErrVaultIsOut.
+// A slow one ends after a limit other than zero. The caller must call done.
 type Vault func(ctx context.Context, shard int, limit time.Duration) (files shipping.Files, done func())
 
-// ErrVaultIsOut tells an outage of the vault from a call that failed or was slow.
+// ErrVaultIsOut tells an outage of the vault from a call that was only slow.
 var ErrVaultIsOut = errors.New("the vault is out of reach")
 
 // Intents writes, reads and sweeps intents.

@@ -28,7 +28,7 @@ func (n *node) intentFiles(ctx context.Context, shard int, limit time.Duration) 
 	}
 	return routedFiles(func(call fileCall) (fileReply, error) {
 		reply, err := call.makeOn(n.vault.filesInReach(ctx))
-		if err == nil || n.vault.Outage() == nil {
+		if err == nil {
 			return reply, err
 		}
 		for _, peer := range n.catalog.View().Placement[catalog.ShardGroup(shard)] {
@@ -38,6 +38,9 @@ func (n *node) intentFiles(ctx context.Context, shard int, limit time.Duration) 
 			if reply, err := call.makeThrough(ctx, n.transport, peer); err == nil {
 				return reply, nil
 			}
+		}
+		if ctx.Err() != nil && n.vault.Outage() == nil { // it may only be slow
+			return reply, err
 		}
 		return reply, errors.Join(client.ErrVaultIsOut, err)
 	}), done
