@@ -30,7 +30,9 @@ SCHEMA = {
     "day": {"column": "visit_date", "zone": "UTC"},
 }
 record_site.private_mounts()
-site = record_site.Site(BIN, TMP / "site", PORT, nodes=6, shards=2, replicas=3, stores=1, power=True, minio=False)
+site = record_site.Site(
+    BIN, TMP / "site", PORT, nodes=6, shards=2, replicas=3, stores=1, power=True, minio=False
+)
 frozen = []
 
 
