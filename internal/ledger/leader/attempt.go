@@ -505,10 +505,12 @@ func (l *leader) inquire(from caller, attempt *pb.Attempt) {
 	if l.IsNamedBy(attempt) {
 		outcome = l.outcomeAtHome(attempt.ID())
 	}
+	// Raft keeps a leader whose followers' disks hang, though it can commit nothing.
+	isStalled := l.inFlight > 0 && !l.recently(l.entries[0].sentAt, silence)
 	switch {
 	case outcome == pb.Outcome_OUTCOME_ABORTED:
 		l.tellAbort(attempt, l.outcomeTo(from))
-	case outcome == pb.Outcome_OUTCOME_UNKNOWN && l.isStalled(): // a holder turns to the vault only if its home is silent
+	case outcome == pb.Outcome_OUTCOME_UNKNOWN && isStalled: // a holder turns to the vault only if its home is silent
 	default:
 		l.tellOutcome(attempt, outcome, l.outcomeTo(from))
 	}

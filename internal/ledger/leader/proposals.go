@@ -113,11 +113,6 @@ func (p *proposals) nextEntry() []byte {
 	return next.data
 }
 
-// isStalled reports whether the log has long committed nothing. Raft keeps such a leader if the followers' disks only hang.
-func (p *proposals) isStalled() bool {
-	return p.inFlight > 0 && !p.recently(p.entries[0].sentAt, silence)
-}
-
 // pending reports whether a timer that was set at most longest ahead has yet
 // to fire. One that is further off was set before the clock went back.
 func (t *termState) pending(timer time.Time, longest time.Duration) bool {
