@@ -35,3 +35,15 @@ Such a machine now overruns 10 times in ten years, and one bad hour is still for
 Past 16 times the usual allowance every build still overruns.
 
 `TestASlowMachineOverrunsAboutTenTimesInTenYears` has a restart after every build.
+
+## A second reading
+
+**The conclusion holds, but not by the first two rows.** Their arithmetic is right. Their inputs don't belong together: Δ is that of a patient with 1,000 rows, and the reserve that of a patient with one day.
+A patient who spreads those rows over 104 days has 104 reserves, and then *b* is 0.025 s and the margin under half a second. The rows stand only for a schema that allows hundreds of rows on one day.
+The last two rows need no such figure, and each alone defeats the design. I found no way round them.
+
+**"Ten times in ten years" was false for builds that come seldom.** Its test builds daily. But a node halved and forgot a raise by the clock alone, so a raise of 2 was gone after two weeks, with its count of relapses.
+Whole builds come only with an erasure or a restart. A machine that needs twice the allowance, with one such build a month, overran in all 120.
+
+**The rule now.** Time alone still halves a raise, down to 1. It is forgotten only when a build has kept to the usual allowance after a further life at 1. That a build did not overrun is as public as that it did, so the file still shows nothing new.
+A raise of a deleted dataset now stays in the file, at about 150 bytes.

@@ -29,3 +29,15 @@ Of 60,000 patients with and without one more, 10 or 11 differed in their tier af
 **It costs** nothing that could be measured. Over 100 nights of 300,000 patients in `BenchmarkNights`, deriving and seating took 5.7 s of a busy processor twice, against 6.1 and 5.9 before. A night changes 2,300 lanes, where it changed 1,300.
 
 **Tests.** Both failed without the fix: `TestOnePatientMovesOneLaneOfATierAfterAnyNumberOfLoads` and `TestADerivedLanesDaysRecallNoEarlierTier`, in `internal/lanes/slab`.
+
+### A second reading of the rule
+
+**No hole was found.** These were tried:
+
+- **Could one more patient change the others' order?** A class is ranked by patients' numbers, which are random free places. So two neighbours' runs can be paired such that all others keep theirs.
+- **Could a patient who only changes class,** as under `protect: day`, move more? They leave one rank and take another, so each tier still gains at most one patient and loses one.
+- **Does a lane recall its past?** A table that is read again is filled from each lane's own first row and height, and a derived one as in point 2. Empty slots get new bits in both.
+- **Does the order of lanes matter elsewhere?** It drifts: after 60 loads of 60,000 patients, about 35,500 lanes held another patient than the neighbour's. That sets how many copies a derivation makes.
+  Over three seeds, the two differed by at most 20 of 1,400 routes, and by 199 of 9,600 copied words for each bit. That is one lane of the tallest tier, so [the bound on one patient's work](../derived-slabs.md#what-its-time-can-show) held. It is measured, and not proven.
+
+Point 3 now rests wholly on the shift adding up over lanes, since over half of them are elsewhere. [That is an assumption](../set-bits.md#the-shift), which nobody has measured for a reordering.
