@@ -111,7 +111,9 @@ func (s *Store) build(order Order, nearsEnd func()) error {
 	}
 	if allowances > 1 {
 		s.status.Overruns++
-		s.slack.raise(b.kind(), allowances, time.Now())
+	}
+	if allowances > 1 || err == nil {
+		s.slack.note(b.kind(), allowances, time.Now())
 	}
 	s.mutex.Unlock()
 	if err == nil {

@@ -84,16 +84,28 @@ func (s *slack) raise(kind buildKind, times int, now time.Time) {
 	r.Times, r.Changed, r.WasHalved, s.isUnsaved = min(mostSlack, r.Times*times), now, false, true
 }
 
-// age halves the raises that have lasted their life, and forgets those that have been at 1 for as long.
+// age halves the raises that have lasted their life.
 func (s *slack) age(now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for i := range s.raises {
-		if r := &s.raises[i]; now.Sub(r.Changed) >= r.Life {
+		if r := &s.raises[i]; r.Times > 1 && now.Sub(r.Changed) >= r.Life {
 			r.Times, r.Changed, r.WasHalved, s.isUnsaved = r.Times/2, now, true, true
 		}
 	}
-	s.raises = slices.DeleteFunc(s.raises, func(r raise) bool { return r.Times == 0 })
+}
+
+// note takes how many allowances a build has used. Only one that needed no raise can end the count of relapses, since builds may be rare.
+func (s *slack) note(kind buildKind, allowances int, now time.Time) {
+	if allowances > 1 {
+		s.raise(kind, allowances, now)
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if i := s.indexOf(kind); i >= 0 && s.raises[i].Times <= 1 && now.Sub(s.raises[i].Changed) >= s.raises[i].Life {
+		s.raises, s.isUnsaved = slices.Delete(s.raises, i, i+1), true
+	}
 }
 
 // save writes the file once after each change.

@@ -15,21 +15,28 @@ func TestAnOverrunRaisesLaterAllowancesOfItsKindForAWeek(t *testing.T) {
 			t.Errorf("after %d weeks the factors are %v", week, s.raises)
 		}
 	}
+	if s.note(whole, 1, now.Add(3*slackLife)); len(s.raises) > 0 {
+		t.Errorf("a build that needed no raise leaves %v", s.raises)
+	}
 }
 
 func TestASlowMachineOverrunsAboutTenTimesInTenYears(t *testing.T) {
-	path, kind, overruns := filepath.Join(t.TempDir(), "slack"), buildKind{Bucket{1, 2}, true}, 0
-	for day := range 3650 {
-		s, now := openSlack(path), time.Date(2030, 1, day, 0, 0, 0, 0, time.UTC)
-		if s.age(now); s.factor(kind) < 4 {
-			overruns++
-			s.raise(kind, 4/s.factor(kind), now)
+	for daysApart, want := range map[int]int{1: 10, 30: 9, 90: 9} {
+		path, kind, overruns := filepath.Join(t.TempDir(), "slack"), buildKind{Bucket{1, 2}, true}, 0
+		for day := range 3650 {
+			s, now := openSlack(path), time.Date(2030, 1, day, 0, 0, 0, 0, time.UTC)
+			if s.age(now); day%daysApart == 0 {
+				allowances := 4 / s.factor(kind)
+				if s.note(kind, allowances, now); allowances > 1 {
+					overruns++
+				}
+			}
+			if err := s.save(); err != nil {
+				t.Fatal(err)
+			}
 		}
-		if err := s.save(); err != nil {
-			t.Fatal(err)
+		if overruns != want {
+			t.Errorf("with builds %d days apart, it overran %d times", daysApart, overruns)
 		}
-	}
-	if overruns != 10 {
-		t.Errorf("it overran %d times", overruns)
 	}
 }
