@@ -32,4 +32,6 @@ Why a further write can keep such a job waiting for minutes **was not traced,** 
 **Fix.** A home repeats nothing until its own vault has been prompt for two minutes. A shard also says if its vault is only slow, and the home then waits three.
 That second rule alone left runs of up to 292 s among 16. So did a pause that grew with every try.
 
+**Tests.** `TestAHomeRepeatsNoIDsUntilItsOwnVaultHasBeenPromptForAWhile` and `TestAShardWithASlowVaultIsSeldomToldItsIDsAgain`. Each fails without its rule.
+
 **Cost.** After an outage or a slow spell, intents and updates of lookups can take two or three minutes to settle. A shard that is restored in that time hears again of the outage's IDs that much later.

@@ -128,3 +128,54 @@ func TestAnIndexThatIsRolledBackToItsVaultsHeadLearnsItsIDsAgain(t *testing.T) {
 		t.Fatalf("the index has the claims %v", claims)
 	}
 }
+
+// tellsOver counts how often the shards tell each other of IDs, for a while.
+func (c *cluster) tellsOver(duration time.Duration) (count int) {
+	c.sent = nil
+	c.run(duration)
+	for _, request := range c.sent {
+		if request.GetLearn() != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// Each repeat costs a write, and over a slow vault that can keep a job waiting for minutes.
+func TestAShardWithASlowVaultIsSeldomToldItsIDsAgain(t *testing.T) {
+	c := newIntentCluster(t)
+	c.members[3].vault.slow = true
+	c.members[3].machine.Slow()
+	c.wantState(c.submit(newJob("job", 0, 6, 10)), pb.State_STATE_ANSWERED)
+	c.run(time.Second)
+	if count := c.tellsOver(time.Minute); count > 0 {
+		t.Errorf("it is told %d more times in a minute", count)
+	}
+	c.members[3].vault.slow = false
+	c.run(slowRepeatPause)
+	if reply := c.await(c.beginSettling(0)); reply.Status != pb.Status_STATUS_OK {
+		t.Errorf("its home can't settle afterwards: %v", reply)
+	}
+}
+
+func TestAHomeRepeatsNoIDsUntilItsOwnVaultHasBeenPromptForAWhile(t *testing.T) {
+	c := newIntentCluster(t)
+	home := c.members[0]
+	c.members[3].vault.down = true
+	c.wantState(c.submit(newJob("job", 0, 6, 10)), pb.State_STATE_ANSWERED)
+	c.run(time.Second)
+	if c.tellsOver(5*time.Second) == 0 {
+		t.Fatal("a shard in an outage is not told again")
+	}
+	home.vault.slow = true
+	home.machine.Slow()
+	c.run(time.Second)
+	home.vault.slow = false
+	home.machine.Shipped(home.vault.head, home.vault.ceilings) // as a slow write does when it ends
+	if count := c.tellsOver(time.Minute); count > 0 {
+		t.Errorf("it is told %d more times in the minute after a slow write", count)
+	}
+	if c.tellsOver(calmBeforeRepeats) == 0 {
+		t.Error("it is never told again")
+	}
+}
