@@ -245,6 +245,24 @@ func TestOldEntriesAreReadFromTheDisk(t *testing.T) {
 	}
 }
 
+func TestKnownAStartReplaysEveryEntry(t *testing.T) {
+	const entries = 500
+	workAfter := func(changes int) float64 {
+		l := newFeedLog(t)
+		for range changes {
+			l.apply(&catalogpb.Entry{Change: &catalogpb.Entry_Configure{Configure: &catalogpb.Configure{
+				Dataset: "health", Settings: encode(l.dataset().Settings), BaseVersion: l.dataset().SettingsVersion,
+			}}})
+		}
+		open := l.store()
+		return testing.AllocsPerRun(1, func() { l.equal(open().Close(), nil) })
+	}
+	if workAfter(entries)-workAfter(0) < entries {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skip("KNOWN BUG: a start takes longer for each change that was ever made, even if that left nothing behind")
+}
+
 // Every node keeps the days as they were after each load that a pin may need.
 func TestAPartOfAHistoryTakesFewPagesOfDays(t *testing.T) {
 	const parts = 10

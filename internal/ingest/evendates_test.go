@@ -88,3 +88,11 @@ func TestDueDatesOnAlternateDaysLoad(t *testing.T) {
 		expectError(t, err, "32-bit float")
 	}
 }
+
+func TestKnownAFewDatesThatWereFloatsOf32BitsLoadADayOff(t *testing.T) {
+	rounded := func(number int) string { return fmt.Sprintf("%.0f", float32(number)) }
+	if _, _, err := readDays(testSchema(t, ""), write(t, numberedDates(30, rounded, 14, 15, 18)), inDecember(14, 20)); err != nil {
+		t.Fatal("the bug has gone, so take it out of the README's known issues: ", err)
+	}
+	t.Skip("KNOWN BUG: the rows of 20261215 load on", rounded(20261215))
+}

@@ -83,3 +83,11 @@ func TestDamageToAPackedFileIsFound(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownAPackedFilesLengthFollowsItsExactRows(t *testing.T) {
+	table := crowdedVisits(1000)
+	if len(must(Build(table, compactWeek(), nil)).Bytes()) == len(must(Build(table, compactWeek(), someDays(table, 1))).Bytes()) {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skip("KNOWN BUG: no noise hides how many rows a packed file has")
+}

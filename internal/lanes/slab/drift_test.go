@@ -118,3 +118,18 @@ func TestADerivedLanesDaysRecallNoEarlierTier(t *testing.T) {
 		t.Error("the days of the empty slots show how tall the lane was before")
 	}
 }
+
+func TestKnownASlabsBitsFollowAPatientWithNoDayInAJobsRange(t *testing.T) {
+	l := NewLayout(oneTable(t), day.Range{First: someDay, Last: someDay + 60})
+	bitsWith := func(rows ...cohort.Row) []circuit.Vector {
+		slabs, err := FromMemory(l, cohort.Memory{append([]cohort.Row{{Patient: 0, Day: someDay, Codes: []uint32{1}}}, rows...)}, []int{1}, [32]byte{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return slabs[0].Planes[l.Real(0).Position].Vectors // the only slot, which a job of the first day reads
+	}
+	if slices.Equal(bitsWith(), bitsWith(cohort.Row{Patient: 1, Day: someDay + 60, Codes: []uint32{1}})) {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skip("KNOWN BUG: set bits slow a processor, and no day of that patient's pays for it")
+}

@@ -217,3 +217,15 @@ func TestKnownAHoldStaysIfItsSilentHomeHasDecidedThousandsSince(t *testing.T) {
 	}
 	t.Skip("KNOWN BUG: a record decides only its home's newest attempts")
 }
+
+func TestKnownAVetoThatTheVaultHasLostIsMissedWhileItsHolderIsDown(t *testing.T) {
+	s := newVetoCluster(t, noAllowance()).stallHome()
+	s.begin(newJob("wide", 0, day.RunDays, 10))
+	s.goSilent(2 * vetoAfter)
+	s.wantBalance(0, 0, 0, 0)
+	s.record.Vetoes, s.holder.down = nil, true
+	if s.comeBack(); s.block(day.RunDays).Spent == 0 {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skip("KNOWN BUG: the home keeps a charge whose budget the other shard has freed")
+}
