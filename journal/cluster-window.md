@@ -44,7 +44,7 @@ A charged job that waits for a place keeps its lease, so it is not scanned twice
 3. The width follows from those moments, and from the counts of scans that each scan found under way. [Those counts](scan-routing.md#few-jobs-each-of-them-long) follow from when scans arrive and when their delays end.
 4. So whether and how long a job is held is computed from requests and paid times. A caller who is refused pays nothing, and learns no more than by timing any request on a busy node.
 
-The argument held on a second reading. The wait after a charge came later, and has had none.
+The argument held on a second reading. So did [the wait after a charge](strict-tests.md#changes-of-060-that-had-no-second-reader), which came later.
 
 ## What each change gains
 

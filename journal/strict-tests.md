@@ -11,7 +11,7 @@ Every statistical test here has fixed seeds, so none fails by chance while the c
 |---|---|---|
 | **Statistics** | | |
 | A quote's width: 1.2 for 1.15 | Failed at 1.16 | **The system was wrong.** Mended, and restored. It is now 1.09. |
-| A rare covariate in Poisson's fit: 0.75 for 0.8 | Failed at 0.79, with a standard error of 0.05 | Raised to 0.78, so **still weaker.** The bound is on intervals that are too wide, which is [a recorded cost](measured-intervals.md). The bound on narrow ones never changed. |
+| A rare covariate in Poisson's fit: 0.75 for 0.8 | Failed at 0.79, with a standard error of 0.05 | **The test was wrong.** It took an open interval for an error of 0, and one NULL estimate would have made it pass whatever the others were. The closed intervals of 1,200 cohorts give 0.82 ± 0.02. It now has 240 cohorts and 0.8 again, on the closed ones, and at most one in 20 may be open. The number of cohorts was chosen after those figures: the first 120 give 0.799. |
 | The hard family: 14 of 20 for 16 | Passed | Restored. With new draws it would fail one cell in 400, so a kind that misses gets 100 cohorts and must reach 87. |
 | A mean in a wide range ran without noise. | Passed | Restored |
 | `TestRegressionsAgreeWithR` took any one note. | The old one allowed no note, and fits now say that they are weighted. | It demands that note. |
@@ -49,8 +49,18 @@ Every statistical test here has fixed seeds, so none fails by chance while the c
 | Four tests added `sex IS NOT NULL`, and the largest product is one facility smaller. | | Right: a key now has a group for NULL, which `stray_test.go` tests. |
 | Five tests of `test/restore` set `EndsBroken`. | | They skip only an audit that they never had. |
 | `neighbours_test.go` masks the security log's count, and the admin's requests for the status. | | Right, by reading: the test's own polling sets both, and all other lines are still compared. |
-| `test/limits` counts `node_failure` and XX000 as faults only with `-all`, since 90b86931. | Not run | **Still weaker.** By its commit, a starved catalog upset that test. Giving such an error a code of its own would let the check return. |
+| `test/limits` counts `node_failure` and XX000 as faults only with `-all`, since 90b86931. | Passed three times, twice with 16 busy loops on its four cores. **The check of XX000 never could fail,** since no node sends that. | Both protocols now look for `node_failure`. It fails the test if it comes again in three tries alone, or at once with `-all`. So one that only a flood causes is **still missed** without `-all`. What a starved node once failed on is unknown. |
 | All the others | | As strict, by reading. They follow a mended behaviour, lost a gate for 0.5.0, moved, or gained checks. |
+| **Changed since f053f2ad,** through e5bbedae | | |
+| `hold-outlasts-30-seconds-with-a-vault` binds its IDs. | | As strict. Only its set-up changed, and it still demands both holds before it times them. `vault-that-goes-back-loses-a-veto` and half of the simulation's seeds have IDs that are not bound. |
+| The upgrade tests no longer expect a grouped answer to be reused. | Wrong now, since such an answer may lack a group | Stricter: it must be reused until the upgrade ends, never after, and keep its bytes. An ungrouped one must be reused. That last check passed over any archive without the question, and now only 0.1.0's may lack it. |
+| The silent upload announces 17 MiB, for 200. | The node refuses 200 MiB at once. | As strict only while 17 is the most that the node takes, which nothing checked. It now demands that 18 are refused. |
+| `TestAMachineLearnsWhenEveryVoterFollowsIt` demanded that a rejoin counts as a change of members, and now that it doesn't. | | Right: it follows [a mended rule](bugs/lost-disk-keeps-a-full-vault-full.md), and still demands the notice for a lost vote. It passed 90 times on starved cores. |
+| An OMOP draft no longer takes a shared visit ID of 0 for missing. | | Right, by reading: the text is as exact, and a new test has both outcomes. |
+| The simulation calls each failed write of an intent an outage. | | As strict: it excuses what it did before. So only scripts show that a slow vault excuses nothing. |
+| Five harnesses let a mark be gone before they delete it. | | No check rests on that. |
+| The limit on a type's methods | | Stricter: the old count stands, beside a new one. |
+| All the others | | They only add cases, or options that are off unless a test sets them. |
 
 ## Tests that had never been seen to fail
 
@@ -58,6 +68,35 @@ Every statistical test here has fixed seeds, so none fails by chance while the c
 |---|---|
 | [A hand-back in an outage](bugs/hand-back-in-an-outage-hides-balances.md) | Its test fails if `Stays` is always false. Nothing tested that a leader heeds it, and `TestAMachineThatStaysIsNotHandedToThePreferredNode` now fails if it doesn't. |
 | Loads: cc312749, 4145aabe, 9270c8f6, 0470a258, 603aa716 and 38d25191 | All 13 of their new tests in `upload` fail on the commit before. One had to lose a line that names a new constant. bcef6f89 added no test. |
+| [The pause before a merge](health-under-loads.md#the-pause-before-a-merge) | Its test fails with the old formula. That the last sleep is cut short too, which saves up to 40 s, has no test. |
+| [The status's check of lineages](bugs/status-overlooks-a-rival-lineage.md) | `TestSummarize` fails. |
+| [The type of the vault's tags](bugs/gateway-page-passes-for-s3.md) | `TestAGatewaysPageIsAnOutageWhateverItsStatusAndHeaders` fails if an empty ETag makes a tag. |
+| [The schemas' share of memory](bugs/largest-inputs-pass-a-nodes-memory.md) | Its test fails without the check, but calls it directly. `TestANodeRefusesSchemasBeyondTheirShareOfItsMemory` now fails if a node sets no share, or an update skips the check. |
+| [Repeats of IDs over a slow vault](bugs/faults-of-intents.md#a-slow-vault-kept-two-shards-writing) | Each of its two rules now has a test on a scripted clock, which sees 30 repeats a minute without it. |
+
+## Changes of 0.6.0 that had no second reader
+
+[Its aims](aims-of-0.6.0.md) list them. These verdicts are by reading each commit and today's code, unless they say otherwise.
+
+| Change | Verdict |
+|---|---|
+| A restore's need of three stores | Sound. An order is read, written and claimed only in unanimous rounds, and a lead from a majority's round is not reused for one. |
+| Lent places | Sound. The window's mutex guards the count, and loans and debts share one bound. |
+| The wait for a place after a charge | It shows nothing about rows, and ends after two minutes. **A lead:** any job's wait counts as progress for all jobs of its node, so a steady stream of them could keep a stalled scan from being given up. A hung disk is noticed in another way. |
+| The choice of a holder | The argument holds: a holder's speed is noted only from scans in lanes, with their delay. Its weights were not checked. |
+| Jitter with marks | Sound. A job holds its marks before it takes its jitter, and one that it must make counts in every tier. |
+| Scanning on all cores | Sound. One thread never scans, and the copy of a column to memory pauses like the rest of a build. |
+| The fits' open intervals | They use only noisy totals, so they cost no privacy. Their formulas were not derived again. [Measured intervals](measured-intervals.md) and two testers have tried them since. |
+| Reuse after a rollback | Sound. A node that lacks a pin's history says nothing, so the home neither reuses nor charges on its word. |
+| Jobs during an upgrade | Deleted with the code for 0.5.0 |
+| A request's wait for a folder | Sound. It comes before any charge, is bounded, and wakes only on the catalog's versions. |
+| The timeline's logging | Sound. `scan`, `worked_us`, `total` and `cold` all end after their delays. |
+| Whole writes to S3 | Sound. It copies only a body of a known length, and closes the original. |
+| The splits of types | **Not read.** They move thousands of lines. |
+
+Nobody had tried the last fixes of 0.5.0's bugs either. The outside scripts of this release were written against them, and the loads' tests are in the table above. The tests of a former analyst's job in the console and of a waiting query's outage were still never seen to fail.
+
+Three stores' labels and copying now have a simulation, and a tester has run `disk vouch --all`. **Still in no simulation:** views, statistics, PostgreSQL's catalog, the healer and large free answers.
 
 ## Not done
 

@@ -36,8 +36,10 @@ const (
 	memoryMiB = 1024
 	// mostRefusalBytes keeps a refusal readable, whatever it is about.
 	mostRefusalBytes = 16 << 10
-	firstDay         = "2025-01-01"
-	lastDay          = "2025-01-31"
+	// unexplained is the code of an error that the node did not expect.
+	unexplained = "node_failure"
+	firstDay    = "2025-01-01"
+	lastDay     = "2025-01-31"
 )
 
 func short[T any](usually, withAll T) T {
@@ -160,7 +162,7 @@ func (s *site) flood(name string, of func(user int) request) {
 	s.t.Helper()
 	s.together(name, func(user int) string {
 		got := s.send(s.tokens[user], of(user))
-		if got.status >= http.StatusBadRequest && got.bytes > mostRefusalBytes || *all && strings.HasSuffix(got.String(), "node_failure") {
+		if got.status >= http.StatusBadRequest && got.bytes > mostRefusalBytes {
 			s.t.Errorf("%s got a refusal of %d bytes: %.200s", name, got.bytes, got.start)
 		}
 		return got.String()
@@ -181,8 +183,15 @@ func (s *site) together(name string, run func(user int) (outcome string)) {
 	}()
 	peak := s.watch(name, ended)
 	counts := map[string]int{}
-	for _, outcome := range outcomes {
+	for user, outcome := range outcomes {
 		counts[outcome]++
+		// A starved node can fail once by chance. A fault that the input causes comes again.
+		for try := 0; strings.Contains(outcome, unexplained) && try < short(3, 0); try++ {
+			outcome = run(user)
+		}
+		if strings.Contains(outcome, unexplained) {
+			s.t.Errorf("%s got %s", name, outcome)
+		}
 	}
 	s.t.Logf("%5d MiB %5.1f s  %s: %v", peak, time.Since(began).Seconds(), name, counts)
 	if peak == 0 || peak > memoryMiB {

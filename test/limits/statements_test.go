@@ -120,10 +120,10 @@ func (s *site) converse(name string, talk func(*pgconn.PgConn) error) {
 			err = talk(connection)
 		}
 		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
-			if len(refusal.Message) > mostRefusalBytes || *all && refusal.Code == "XX000" {
+			if len(refusal.Message) > mostRefusalBytes {
 				s.t.Errorf("%s got a refusal of %d bytes: %.200s", name, len(refusal.Message), refusal.Message)
 			}
-			return fmt.Sprintf("%s %.60s", refusal.Code, refusal.Message)
+			return fmt.Sprintf("%s %.60s %.30s", refusal.Code, refusal.Message, refusal.Detail)
 		}
 		return fmt.Sprintf("%.60v", err)
 	})

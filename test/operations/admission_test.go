@@ -2,6 +2,7 @@ package operations
 
 import (
 	"bufio"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -168,8 +169,8 @@ func TestSilentConnectionsMakeWayAndAreClosed(t *testing.T) {
 	days := fmt.Sprintf(`{"from": "%s", "to": "%[1]s", "sends_all_rows": true, "id_rules": %d}`, n.days.Last, schema.OneFormIDRules)
 	must(t, json.Unmarshal([]byte(n.ask(steward, "POST /v1/datasets/visits/loads", days, http.StatusOK, "")), &ticket))
 	path := fmt.Sprintf("PUT /v1/datasets/visits/loads/%s/days/%s", ticket.ID, n.days.Last)
-	n.expect(n.open(steward, path, apitypes.MaxUploadBytes, ""), http.StatusRequestEntityTooLarge, "bad_upload_size")
-	const mostBytes = 17 << 20 // that this node takes
+	const mostBytes = 17 << 20 // in whole MiB, that this node takes
+	n.expect(n.open(steward, path, mostBytes+1<<20, ""), http.StatusRequestEntityTooLarge, "bad_upload_size")
 	upload := n.open(steward, path, mostBytes, "")
 	slow := n.open(analyst, "PUT /v1/jobs/slow", 1000, "{")
 
@@ -183,6 +184,28 @@ func TestSilentConnectionsMakeWayAndAreClosed(t *testing.T) {
 	if _, err := io.ReadAll(stranger); err != nil {
 		t.Errorf("the stranger's connection ended with %v", err)
 	}
+}
+
+func TestANodeRefusesSchemasBeyondTheirShareOfItsMemory(t *testing.T) {
+	n := startSmallNode(t)
+	withCodes := func(name string, count int) string {
+		codes := make([]string, count)
+		for i := range codes {
+			codes[i] = `"` + rand.Text() + rand.Text() + rand.Text() + `"`
+		}
+		return `{"name": "` + name + `", "cap": {"rho": 1}, "unlock": "immediate", "unit": {"column": "p", "rows_per_day": 1, "protect": "day"},
+			"day": {"column": "d", "zone": "UTC"}, "columns": [{"name": "c", "type": "category", "values": [` + strings.Join(codes, ",") + `]}]}`
+	}
+	for _, body := range []string{withCodes("small", 1), withCodes("large", 80_000)} {
+		clustertest.Await(t, func() error { // a conflict means that an earlier try took effect
+			if status, text := n.reply(n.open(n.AdminToken, "POST /v1/datasets", len(body), body)); status != http.StatusOK && status != http.StatusConflict {
+				return fmt.Errorf("got %d %.300s", status, text)
+			}
+			return nil
+		})
+	}
+	n.ask(n.AdminToken, "POST /v1/datasets", withCodes("third", 80_000), http.StatusBadRequest, "nodes with more memory")
+	n.ask(n.AdminToken, "PUT /v1/datasets/small/schema", withCodes("small", 80_000), http.StatusBadRequest, "nodes with more memory")
 }
 
 func TestAPageOfLongQueriesEndsEarlyAndLosesNone(t *testing.T) {

@@ -181,6 +181,8 @@ func checkReuse(t *testing.T, analyst *client.Client, old record) {
 	}
 	if ungrouped, has := requests["unfinished-laplace"]; has {
 		mustReuse(t, analyst, ungrouped)
+	} else if len(old.Unfinished) > 0 {
+		t.Error("the archive has no ungrouped question, so nothing shows reuse after its upgrade")
 	}
 }
 

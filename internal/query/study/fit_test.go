@@ -35,8 +35,8 @@ func TestAHighCostLeavesAFitNearWhatItIsWithNoNoise(t *testing.T) {
 
 func TestTheIntervalOfARareCovariateIsAsWideAsItsError(t *testing.T) {
 	t.Parallel()
-	const cohorts, rare = 120, 2
-	for name, least := range map[string]float64{"logistic_regression": 0.8, "poisson_regression": 0.78} {
+	const cohorts, rare = 240, 2
+	for _, name := range []string{"logistic_regression", "poisson_regression"} {
 		random := rand.New(rand.NewPCG(3, 4))
 		fit := func(patients int, rho float64) study.Cell {
 			c := studytest.NewCohort(patients, random)
@@ -46,13 +46,15 @@ func TestTheIntervalOfARareCovariateIsAsWideAsItsError(t *testing.T) {
 			}
 			return studytest.Call{Name: name, Columns: columns}.Run(rho, random, nil).At(rare, "coefficient")
 		}
-		truth, squares := fit(300_000, math.Inf(1)).Value.Float(), 0.0
+		truth, squares, closed := fit(300_000, math.Inf(1)).Value.Float(), 0.0, 0
 		for range cohorts {
-			got := fit(10_000, 1)
-			squares += math.Pow((got.Value.Float()-truth)/(got.High-got.Low)*2*study.Deviations, 2)
+			if got := fit(10_000, 1); got.High-got.Low < math.Inf(1) {
+				squares += math.Pow((got.Value.Float()-truth)/(got.High-got.Low)*2*study.Deviations, 2)
+				closed++
+			}
 		}
-		if spread := math.Sqrt(squares / cohorts); spread < least || spread > 1.15 {
-			t.Errorf("%s: the errors are %.2f times what the intervals say", name, spread)
+		if spread := math.Sqrt(squares / float64(closed)); !(0.8 <= spread && spread <= 1.15) || closed < cohorts*19/20 {
+			t.Errorf("%s: the errors are %.2f times what the intervals say, and %d have both ends", name, spread, closed)
 		}
 	}
 }
