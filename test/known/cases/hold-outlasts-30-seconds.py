@@ -10,13 +10,11 @@ both. Shard 1 logs the hold, and the home can decide nothing. The control ends t
 import signal
 
 from lab import CONTROL, Cluster, verdict
-from steps import COUNT, DAY_OF_SHARD_0, DAY_OF_SHARD_1, balance, healthy, members, until, visits
+from steps import COUNT, DAY_OF_SHARD_0, DAY_OF_SHARD_1, balance, until
+from two_shards import set_up
 
 cluster = Cluster(nodes=6, shards=2)
-visits(cluster, DAY_OF_SHARD_1, DAY_OF_SHARD_0)
-ann = cluster.user("ann")
-home, other = (members(shard) for shard in healthy(cluster)["shards"])
-assert not set(home) & set(other)
+ann, home, other = set_up(cluster)
 assert cluster.decided_job(ann, "warm", COUNT, DAY_OF_SHARD_1, DAY_OF_SHARD_0, home[0], rho=0.25)[0] == 200
 
 

@@ -10,13 +10,11 @@ day of shard 1. Both jobs must run, and no message can pass. The control lets th
 import time
 
 from lab import CONTROL, Cluster, verdict
-from steps import DAY_OF_SHARD_0, DAY_OF_SHARD_1, charged, healthy, members, spend, visits
+from steps import DAY_OF_SHARD_0, DAY_OF_SHARD_1, charged, spend
+from two_shards import set_up
 
 cluster = Cluster(nodes=7, shards=2)
-visits(cluster, DAY_OF_SHARD_1, DAY_OF_SHARD_0)
-ann = cluster.user("ann")
-index, other = (members(shard) for shard in healthy(cluster)["shards"])
-assert not set(index) & set(other)
+ann, index, other = set_up(cluster)
 
 for node in [] if CONTROL else other:
     cluster.kill(node)

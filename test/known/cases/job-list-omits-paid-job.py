@@ -7,30 +7,7 @@ when she pays.
 
 # known: racy
 
-from typing import Any
+from lab import Cluster, verdict
+from two_shards import list_job_paid_without_its_index
 
-from lab import CONTROL, Cluster, verdict
-from steps import DAY_OF_SHARD_0, DAY_OF_SHARD_1, charged, healthy, members, spend, until, visits
-
-cluster = Cluster(nodes=6, shards=2)
-visits(cluster, DAY_OF_SHARD_1, DAY_OF_SHARD_0)
-ann = cluster.user("ann")
-index, home = (members(shard) for shard in healthy(cluster)["shards"])
-assert not set(index) & set(home)
-away = [] if CONTROL else index[:2]
-for node in away:
-    cluster.kill(node)
-assert charged(spend(cluster, ann, "paid", DAY_OF_SHARD_1, home[0])) == 1
-for node in home[:2]:
-    cluster.kill(node)
-for node in away:
-    cluster.start(node)
-
-
-def listing() -> Any:
-    code, reply = cluster.http("GET", "/v1/jobs", ann, node=index[2])
-    return code == 200 and reply
-
-
-page = until(listing)
-verdict(any(job["id"] == "paid" for job in page["jobs"]), f"ann has paid for a job, and her list is {page}")
+verdict(*list_job_paid_without_its_index(Cluster(nodes=6, shards=2), "paid"))

@@ -11,11 +11,8 @@ Cause: retired days that have lost their record count against everybody (interna
 The control retires nothing.
 """
 
-import shutil
-
-from defaults_steps import category, count, csv, day, days, declare, events, every, kill_all, load, start_all
+from defaults_steps import category, count, csv, day, days, declare, events, load, lose_all_rows
 from lab import CONTROL, Cluster, verdict
-from steps import folder, healthy, problems, until
 
 c = Cluster()
 declare(c, {"visits": events(kind=category("checkup"))})
@@ -25,13 +22,8 @@ if not CONTROL:
     c.cli("dataset", "retire", "health", "--through", day(29), "--yes")
 SQL, kept = "SELECT COUNT(*) FROM visits", (day(0 if CONTROL else 30), day(49))
 before = count(c, SQL, *kept)
-healthy(c)
 
-kill_all(c)
-for node in every(c):
-    shutil.rmtree(folder(c, node) / "blocks")
-start_all(c)
-assert until(lambda: all("lost" in problems(c, node) for node in every(c)))
+lose_all_rows(c)
 load(c, "visits", file, *days(*kept), "--restore", "all")
 after = count(c, SQL, *kept)
 verdict(after == before, f"{before} visits were stored, and {after} after a restore, which exited 0")

@@ -12,11 +12,8 @@ of them, then or later (internal/bucket/keptdays.go).
 In the control no patient passes the limit.
 """
 
-import shutil
-
-from defaults_steps import category, count, csv, day, days, declare, events, every, kill_all, load, start_all
+from defaults_steps import category, count, csv, day, days, declare, events, load, lose_all_rows
 from lab import CONTROL, Cluster, verdict
-from steps import folder, healthy, problems, until
 
 c = Cluster()
 declare(c, {"visits": events(kind=category("checkup", "stay"))})
@@ -29,13 +26,8 @@ load(c, "visits", csv("patient_id,visit_date,kind", early), *days(*month))
 load(c, "visits", file, *days(*month))
 STAYS = "SELECT COUNT(*) FROM visits WHERE kind = 'stay'"
 before = count(c, STAYS, *month)
-healthy(c)
 
-kill_all(c)
-for node in every(c):
-    shutil.rmtree(folder(c, node) / "blocks")
-start_all(c)
-assert until(lambda: all("lost" in problems(c, node) for node in every(c)))
+lose_all_rows(c)
 load(c, "visits", file, *days(*month), "--restore", "all")
 after = count(c, STAYS, *month)
 verdict(

@@ -9,7 +9,7 @@ import signal
 import subprocess
 
 from lab import TMP, Cluster, write
-from steps import folder, healthy, memory
+from steps import folder, healthy, memory, problems, until
 
 DAY = "2026-03-01"
 VAULT, AWAY = TMP / "vault", TMP / "away"
@@ -148,3 +148,12 @@ def restore_on_empty_disks(c):
     start_all(c)
     c.cli("restore", "--config", folder(c, 0, "config"), "--all", "--yes", "--wait", "2m")
     healthy(c)
+
+
+def lose_all_rows(c):
+    healthy(c)
+    kill_all(c)
+    for node in every(c):
+        shutil.rmtree(folder(c, node) / "blocks")
+    start_all(c)
+    assert until(lambda: all("lost" in problems(c, node) for node in every(c)))

@@ -1,7 +1,6 @@
 """A cluster with options, and a quick sender of jobs."""
 
 import asyncio
-import atexit
 import collections
 import json
 import os
@@ -17,18 +16,7 @@ class Cluster(lab.Cluster):
     restart."""
 
     def __init__(self, nodes=3, shards=1, replicas=3, flags=(), settings=None, port=lab.PORT, name="cluster"):
-        self.binary, self.dir = lab.BIN, lab.TMP / name
-        shape = ["--nodes", nodes, "--shards", shards, "--replicas", min(nodes, replicas)]
-        self.up = lab.spawn([lab.BIN, "up", "--dir", self.dir, "--port", port, *shape, *flags], name + ".log")
-        deadline = time.time() + 120
-        while not (self.dir / "cluster.json").exists():
-            if self.up.poll() is not None or time.time() > deadline:
-                raise RuntimeError("no cluster: " + (lab.TMP / (name + ".log")).read_text()[-400:])
-            time.sleep(0.1)
-        info = json.loads((self.dir / "cluster.json").read_text())
-        self.nodes, self.admin = info["nodes"], info["admin_token"]
-        lab.Cluster.all.append(self)
-        atexit.register(self.stop)
+        super().__init__(nodes, shards, min(nodes, replicas), port, name, lab.BIN, flags)
         if settings:
             for node in range(nodes):
                 path = self.dir / f"config/node{node + 1}/node.yaml"

@@ -1,7 +1,10 @@
 """A ledger that is large for its few jobs, beside an S3 bucket in memory."""
 
 import base64
+import itertools
 import os
+import signal
+import subprocess
 import time
 
 import history_kit
@@ -47,3 +50,52 @@ def ask(cluster, name, seconds):
 def size(bucket: s3_lab.Bucket, part=""):
     with bucket.lock:
         return sum(len(file[0]) for key, file in bucket.files.items() if part in key)
+
+
+def limit(bucket, room, fail_every=0):
+    """Gives a bucket a quota, which the last write that fits may pass. One large write in so many fails."""
+    writes = itertools.count(1)
+
+    def before(method, key, request):
+        if method != "PUT":
+            return None
+        if fail_every and int(request.headers["Content-Length"]) > 2 << 20 and next(writes) % fail_every == 0:
+            return 503, "SlowDown"
+        return (507, "XMinioStorageFull") if size(bucket) >= room else None
+
+    bucket.before = before
+
+
+def upgrade_on_a_full_bucket(is_filled=True, meanwhile=lambda cluster: None):
+    """The previous release fills a bucket with failed snapshots. Says if this one then serves."""
+    room = 400 << 20
+    present, lab.BIN = lab.BIN, os.environ["RATION_PREVIOUS_BIN"]
+    bucket = s3_lab.Bucket(lab.PORT + 90)
+    cluster = cluster_with(bucket)
+    limit(bucket, room, 6 if is_filled else 0)
+    grow_ledger(cluster, 40)
+    deadline = time.time() + 120
+    while is_filled and size(bucket) < room:
+        if time.time() > deadline:
+            raise RuntimeError("the vault has not filled")
+        time.sleep(1)
+    limit(bucket, room)
+    ask(cluster, "meanwhile", 5)
+    for node in range(3):
+        cluster.signal(node, signal.SIGTERM)
+    while any(cluster.memory(node) for node in range(3)) and time.time() < deadline + 60:
+        time.sleep(0.1)
+
+    full, began, cluster.binary = size(bucket), time.time(), present
+    cluster.restart(0, 1, 2, wait=False)
+    meanwhile(cluster)
+    answered, reason = ask(cluster, "afterwards", 120)
+    waited = time.time() - began
+    command = [present, "vault", "drill", "--config", cluster.dir / "config/node1"]
+    drill = subprocess.run(command, capture_output=True, text=True)
+    return (
+        answered and drill.returncode == 0,
+        f"the bucket went from {full >> 20} to {size(bucket) >> 20} MB; after {waited:.0f} s a job "
+        f"was {'answered' if answered else f'not answered: {reason}'}, and the drill said "
+        f"{(drill.stdout + drill.stderr)[-200:]!r}",
+    )

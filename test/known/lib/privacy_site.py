@@ -5,10 +5,8 @@ import itertools
 import json
 import subprocess
 import sys
-import time
 from typing import Any
 
-import lab
 from lab import BIN, PORT, SRC, TMP, Cluster, write
 
 _ids = itertools.count()
@@ -26,19 +24,8 @@ class Site(Cluster):
         name: str = "cluster",
         binary: str = BIN,
     ) -> None:
-        self.binary, self.dir = binary, TMP / name
-        (self.dir / "cluster.json").unlink(missing_ok=True)
-        sizes = ["--nodes", nodes, "--shards", shards, "--replicas", min(3, nodes), "--port", port]
-        self.up = lab.spawn([binary, "up", "--dir", self.dir, *sizes, *flags], name + ".log")
-        deadline = time.time() + 120
-        while not (self.dir / "cluster.json").exists():
-            if self.up.poll() is not None or time.time() > deadline:
-                raise RuntimeError("no cluster: " + (TMP / (name + ".log")).read_text()[-400:])
-            time.sleep(0.1)
-        info = json.loads((self.dir / "cluster.json").read_text())
-        self.nodes, self.admin, self.answers = info["nodes"], info["admin_token"], []
-        Cluster.all.append(self)
-        lab.atexit.register(self.stop)
+        super().__init__(nodes, shards, min(3, nodes), port, name, binary, flags)
+        self.answers = []
 
     def declare(self, schema: dict[str, Any], *flags: str, verb: str = "create", check: bool = True) -> Any:
         return self.cli(

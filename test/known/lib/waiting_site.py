@@ -60,3 +60,21 @@ def out_of_memory(cluster):
     """The nodes, counted from 1, that have died for want of memory."""
     logs = sorted((cluster.dir / "logs").glob("node*.log"))
     return [n + 1 for n, log in enumerate(logs) if "out of memory" in log.read_text(errors="replace")]
+
+
+def reserve_first_day(cluster, part, member):
+    """Creates the project "study" on the dataset "visits"."""
+    days, terms = ["--from", day(0), "--to", day(0)], ["--approval", "IRB 1", "--ends", "30d"]
+    cluster.cli(
+        "project",
+        "create",
+        "study",
+        "--dataset",
+        "visits",
+        *days,
+        "--part",
+        part,
+        "--members",
+        member,
+        *terms,
+    )

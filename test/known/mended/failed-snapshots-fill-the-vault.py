@@ -14,7 +14,6 @@ The control's bucket has the same size, and fails no write until it is full.
 
 # known: large
 
-import itertools
 import time
 
 import history_vault
@@ -24,29 +23,14 @@ import s3_lab
 ROOM = 600 << 20
 bucket = s3_lab.Bucket(lab.PORT + 90)
 cluster = history_vault.cluster_with(bucket)
-writes, is_failing = itertools.count(1), not lab.CONTROL
-
-
-def before(method, key, request):
-    if method != "PUT":
-        return None
-    if is_failing and int(request.headers["Content-Length"]) > 2 << 20 and next(writes) % 12 == 0:
-        return 503, "SlowDown"
-    with bucket.lock:
-        used = sum(len(file[0]) for file in bucket.files.values())
-    if used >= ROOM:  # as under a quota, the last write that fits may pass it
-        return 507, "XMinioStorageFull"
-    return None
-
-
-bucket.before = before
+history_vault.limit(bucket, ROOM, 0 if lab.CONTROL else 12)
 began = time.time()
 for _ in range(6):
     if history_vault.size(bucket) < ROOM:
         history_vault.grow_ledger(cluster, 20, 15)
 while time.time() - began < 60 and not lab.CONTROL and history_vault.size(bucket) < ROOM:
     time.sleep(1)
-is_failing = False
+history_vault.limit(bucket, ROOM)
 time.sleep(5)
 answered, reason = history_vault.ask(cluster, "afterwards", 40)
 tries = {key.rsplit("-", 1)[0] for key in list(bucket.files) if "/1/state/" in key}

@@ -9,26 +9,22 @@ fits, and the other does not. The control ends the pause after the replies.
 # known: racy
 # known: slow
 
-import hashlib
 import json
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
 from budget_steps import export, verify
 from lab import CONTROL, Cluster, verdict, write
-from steps import COUNT, DAY_OF_SHARD_0, DAY_OF_SHARD_1, balance, healthy, members, until, visits
+from steps import COUNT, DAY_OF_SHARD_0, DAY_OF_SHARD_1, balance, healthy, until
+from two_shards import bound, set_up
 from vault_steps import attach
 
 cluster = Cluster(nodes=6, shards=2)
 attach(cluster)
-visits(cluster, DAY_OF_SHARD_1, DAY_OF_SHARD_0)
-ann = cluster.user("ann")
-home, other = (members(shard) for shard in healthy(cluster)["shards"])
-assert not set(home) & set(other)
+ann, home, other = set_up(cluster)
 BOTH = (DAY_OF_SHARD_1, DAY_OF_SHARD_0)
 # Other IDs wait for their claims first, by when the leader may have stepped down.
-BINDS = "-binds-" + hashlib.sha256("\n".join([*BOTH, COUNT]).encode()).hexdigest()[:16]
-COSTS = {"large" + BINDS: 0.5, "small" + BINDS: 0.125}
+COSTS = {bound("large", *BOTH): 0.5, bound("small", *BOTH): 0.125}
 replies = [cluster.decided_job(ann, "warm", COUNT, *BOTH, home[0], rho=0.25)]
 
 

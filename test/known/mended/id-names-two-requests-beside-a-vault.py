@@ -7,14 +7,12 @@ together.
 """
 
 from lab import CONTROL, TMP, Cluster, verdict
-from steps import COUNT, DAY_OF_SHARD_0, DAY_OF_SHARD_1, charged, healthy, members, spend, visits
+from steps import COUNT, DAY_OF_SHARD_0, DAY_OF_SHARD_1, charged, spend
+from two_shards import set_up
 
 cluster = Cluster(nodes=7, shards=2)
 cluster.cli("vault", "attach", f"file://{TMP}/vault", "--dir", cluster.dir)
-visits(cluster, DAY_OF_SHARD_1, DAY_OF_SHARD_0)
-ann = cluster.user("ann")
-index, other = (members(shard) for shard in healthy(cluster)["shards"])
-assert not set(index) & set(other)
+ann, index, other = set_up(cluster)
 
 for node in [] if CONTROL else other:
     cluster.kill(node)

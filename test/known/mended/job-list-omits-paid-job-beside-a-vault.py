@@ -5,34 +5,10 @@ shard 1. Shard 1 then loses its majority, and shard 0 gets its own back. In the 
 when she pays. The ID is bound, as a client's is.
 """
 
-import hashlib
-from typing import Any
-
-from lab import CONTROL, TMP, Cluster, verdict
-from steps import COUNT, DAY_OF_SHARD_0, DAY_OF_SHARD_1, charged, healthy, members, spend, until, visits
+from lab import TMP, Cluster, verdict
+from steps import DAY_OF_SHARD_1
+from two_shards import bound, list_job_paid_without_its_index
 
 cluster = Cluster(nodes=6, shards=2)
 cluster.cli("vault", "attach", f"file://{TMP}/vault", "--dir", cluster.dir)
-visits(cluster, DAY_OF_SHARD_1, DAY_OF_SHARD_0)
-ann = cluster.user("ann")
-index, home = (members(shard) for shard in healthy(cluster)["shards"])
-assert not set(index) & set(home)
-away = [] if CONTROL else index[:2]
-for node in away:
-    cluster.kill(node)
-text = f"{DAY_OF_SHARD_1}\n{DAY_OF_SHARD_1}\n{COUNT}"
-paid = "paid-binds-" + hashlib.sha256(text.encode()).hexdigest()[:16]
-assert charged(spend(cluster, ann, paid, DAY_OF_SHARD_1, home[0])) == 1
-for node in home[:2]:
-    cluster.kill(node)
-for node in away:
-    cluster.start(node)
-
-
-def listing() -> Any:
-    code, reply = cluster.http("GET", "/v1/jobs", ann, node=index[2])
-    return code == 200 and reply
-
-
-page = until(listing)
-verdict(any(job["id"] == paid for job in page["jobs"]), f"ann has paid for a job, and her list is {page}")
+verdict(*list_job_paid_without_its_index(cluster, bound("paid", DAY_OF_SHARD_1, DAY_OF_SHARD_1)))

@@ -8,10 +8,8 @@ leaves one copy up.
 # known: racy
 # known: slow
 
-from collections import defaultdict
-
 from lab import CONTROL, Cluster, verdict
-from steps import COUNT, DAY, folder, healthy, members, until, visits
+from steps import COUNT, DAY, kill_copies_of_a_bucket, visits
 from vault_steps import attach
 
 COHORT = "SELECT COUNT(*) FROM (SELECT patient_id FROM visits GROUP BY 1 HAVING MAX(age) > 20) AS older"
@@ -19,21 +17,7 @@ cluster = Cluster(nodes=7)
 attach(cluster)
 visits(cluster, "2023-01-01", DAY, size={"patients": 1000, "rows": 200_000_000}, cap={"rho": 1_000_000})
 ann = cluster.user("ann")
-shard = set(members(healthy(cluster)["shards"][0]))
-
-holders = defaultdict(set)
-for node in range(7):
-    for segment in folder(cluster, node).glob("blocks/*.segment"):
-        holders[segment.name].add(node)
-nodes = next(nodes for nodes in holders.values() if len(nodes) == 3 and len(shard - nodes) >= 2)
-up = min(shard - nodes)
-
-down = sorted(nodes)[1:] if CONTROL else sorted(nodes)
-for node in down:
-    cluster.kill(node)
-assert until(
-    lambda: sum(not n["up"] for n in cluster.http("GET", "/v1/status", node=up)[1]["nodes"]) == len(down)
-)
+_, up = kill_copies_of_a_bucket(cluster, spared=int(CONTROL))
 for name, sql in {"count": COUNT, "cohort": COHORT}.items():
     code, job = cluster.decided_job(ann, name, sql, "2023-01-01", "2023-12-31", up, wait=100, rho=100_000)
     if code != 200 or round(job["rows"][0][0]) != 365:

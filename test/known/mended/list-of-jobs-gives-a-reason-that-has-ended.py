@@ -15,7 +15,7 @@ The control creates the job after the project has ended.
 # known: slow
 
 from lab import CONTROL, Cluster, verdict
-from waiting_site import ask, day, load, until
+from waiting_site import ask, day, load, reserve_first_day, until
 
 cluster = Cluster()
 ada = cluster.user("ada")
@@ -23,25 +23,7 @@ cluster.create("visits", {"age": {"type": "integer", "min": 0, "max": 110}}, cap
 load(
     cluster, "visits", "patient_id,visit_date,age", [(n + 1, day(0), 30) for n in range(100)], day(0), day(0)
 )
-cluster.cli(
-    "project",
-    "create",
-    "study",
-    "--dataset",
-    "visits",
-    "--from",
-    day(0),
-    "--to",
-    day(0),
-    "--part",
-    "0.7",
-    "--members",
-    "admin",
-    "--approval",
-    "IRB 1",
-    "--ends",
-    "30d",
-)
+reserve_first_day(cluster, 0.7, "admin")
 if CONTROL:
     cluster.cli("project", "end", "study")
 if (job := ask(cluster, ada, "count", "SELECT COUNT(*) FROM visits", day(0), day(0), rho=0.5, wait=0))[

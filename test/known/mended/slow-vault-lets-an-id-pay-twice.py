@@ -11,41 +11,19 @@ an outage.
 In the control the store is not slowed.
 """
 
+import threading
 import time
 
 from lab import CONTROL, Cluster, verdict
-from steps import COUNT, DAY_OF_SHARD_0, DAY_OF_SHARD_1, charged, healthy, members, spend, visits
+from two_shards import pay_and_change_sides, send_id_again, set_up
 from vault_steps import MinIO, attach
 
-delay = 0.0
-url = MinIO().proxy(lambda *_: time.sleep(delay) or True)
+slow = threading.Event()
+url = MinIO().proxy(lambda *_: time.sleep(1.1 * slow.is_set()) or True)
 cluster = Cluster(nodes=7, shards=2)
 attach(cluster, "unlocked", url)
-visits(cluster, DAY_OF_SHARD_1, DAY_OF_SHARD_0, cap={"rho": 10})
-ann = cluster.user("ann")
-index, other = (members(shard) for shard in healthy(cluster)["shards"])
-
-for node in other:
-    cluster.kill(node)
-assert charged(spend(cluster, ann, "report", DAY_OF_SHARD_0, index[0])) == 1
-for node in index:
-    cluster.kill(node)
-for node in other:
-    cluster.start(node)
-new = cluster.decided_job(ann, "new", COUNT, DAY_OF_SHARD_1, DAY_OF_SHARD_1, other[0], rho=0.5, wait=30)
-assert new[0] == 200, new
-
-delay = 0 if CONTROL else 1.1
-again = cluster.job(ann, "report", COUNT, DAY_OF_SHARD_1, DAY_OF_SHARD_1, other[0], rho=0.5, wait=30)
-metrics = cluster.http("GET", "/metrics", node=other[0])[1]
-outage = [line for line in str(metrics).splitlines() if line.startswith("ration_vault_outage_seconds")]
-delay = 0
-for node in index:
-    cluster.start(node)
-first = spend(cluster, ann, "report", DAY_OF_SHARD_0, index[0])
-second = cluster.decided_job(ann, "report", COUNT, DAY_OF_SHARD_1, DAY_OF_SHARD_1, other[0], rho=0.5)
-verdict(
-    again[0] in (409, 503) and second[0] == 409,
-    f"the same ID for another day gets {again[0]} ({outage})."
-    f" Afterwards its requests have paid {charged(first)} and {charged(second)}",
-)
+ann, index, other = set_up(cluster, cap={"rho": 10})
+pay_and_change_sides(cluster, ann, index, other)
+if not CONTROL:
+    slow.set()
+verdict(*send_id_again(cluster, ann, index, other[0], slow.clear))

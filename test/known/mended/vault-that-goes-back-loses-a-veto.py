@@ -19,15 +19,13 @@ import time
 
 from budget_steps import export, verify
 from lab import CONTROL, TMP, Cluster, verdict, write
-from steps import COUNT, DAY_OF_SHARD_0, DAY_OF_SHARD_1, balance, healthy, members, problems, until, visits
+from steps import COUNT, DAY_OF_SHARD_0, DAY_OF_SHARD_1, balance, healthy, problems, until
+from two_shards import set_up
 from vault_steps import VAULT, attach, run
 
 cluster = Cluster(nodes=6, shards=2)
 attach(cluster)
-visits(cluster, DAY_OF_SHARD_1, DAY_OF_SHARD_0)
-ann = cluster.user("ann")
-home, other = (members(shard) for shard in healthy(cluster)["shards"])
-assert not set(home) & set(other)
+ann, home, other = set_up(cluster)
 BOTH = (DAY_OF_SHARD_1, DAY_OF_SHARD_0)
 replies = [cluster.decided_job(ann, "warm", COUNT, *BOTH, home[0], rho=0.125)]
 

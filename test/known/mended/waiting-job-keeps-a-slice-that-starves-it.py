@@ -14,7 +14,7 @@ The control turns slices off, with `--reuse own`.
 """
 
 from lab import CONTROL, Cluster, verdict
-from waiting_site import ask, day, declare, fetch, load, until
+from waiting_site import ask, day, declare, fetch, load, reserve_first_day, until
 
 cluster = Cluster()
 ada, bob = cluster.user("ada"), cluster.user("bob")
@@ -39,25 +39,7 @@ load(
 )
 if CONTROL:
     cluster.cli("dataset", "policy", "visits", "--reuse", "own")
-cluster.cli(
-    "project",
-    "create",
-    "study",
-    "--dataset",
-    "visits",
-    "--from",
-    day(0),
-    "--to",
-    day(0),
-    "--part",
-    "0.98",
-    "--members",
-    "bob",
-    "--approval",
-    "IRB 1",
-    "--ends",
-    "30d",
-)
+reserve_first_day(cluster, 0.98, "bob")
 
 request = {
     "sql": "SELECT COUNT(DISTINCT patient_id) FROM visits WHERE facility = 'F1'",
