@@ -73,6 +73,22 @@ func TestRestoringOldMachinesInTurnLosesNothing(t *testing.T) {
 	wantSpentOnce(t, cluster, days)
 }
 
+// wantLostJobPutBack requires two jobs of 1 to count, and the one named "lost" to keep its bytes.
+func wantLostJobPutBack(t *testing.T, cluster *clustertest.Cluster, days day.Range, request client.JobRequest, released []byte) {
+	t.Helper()
+	budget, err := cluster.Admin.Budget(t.Context(), "visits", days)
+	must(t, err)
+	for _, block := range budget.Blocks {
+		if block.Spent != 2*privacy.One {
+			t.Fatalf("%s has spent %s, after two jobs of 1", block.Day, block.Spent)
+		}
+	}
+	retried, err := cluster.Admin.SubmitRaw(t.Context(), "lost", request, time.Minute)
+	if err != nil || string(retried.Body) != string(released) {
+		t.Errorf("the job gave %s\nand its retry %s, %v", released, retried.Body, err)
+	}
+}
+
 // The leader and the follower that have a charge are killed as soon as it is answered, so
 // neither disk need show it as committed. Then the follower is rolled back.
 func TestAChargeReleasedJustBeforeACrashSurvivesARollback(t *testing.T) {
@@ -97,17 +113,7 @@ func TestAChargeReleasedJustBeforeACrashSurvivesARollback(t *testing.T) {
 
 	cluster.Restart(1)
 	awaitProblem(t, cluster.Through(3), "has put their charges back")
-	budget, err := cluster.Admin.Budget(t.Context(), "visits", days)
-	must(t, err)
-	for _, block := range budget.Blocks {
-		if block.Spent != 2*privacy.One {
-			t.Fatalf("%s has spent %s, after two jobs of 1", block.Day, block.Spent)
-		}
-	}
-	retried, err := cluster.Admin.SubmitRaw(t.Context(), "lost", request, time.Minute)
-	if err != nil || string(retried.Body) != string(released.Body) {
-		t.Errorf("the job gave %s\nand its retry %s, %v", released.Body, retried.Body, err)
-	}
+	wantLostJobPutBack(t, cluster, days, request, released.Body)
 	acknowledgeUntilHealthy(t, cluster)
 }
 
@@ -230,17 +236,7 @@ func TestWhatARollbackLostIsNotForgotten(t *testing.T) {
 	awaitProblem(t, cluster.Through(3), "has put their charges back")
 	cluster.Restart(1)
 	awaitProblem(t, cluster.Through(3), "has put their charges back")
-	budget, err := cluster.Admin.Budget(t.Context(), "visits", days)
-	must(t, err)
-	for _, block := range budget.Blocks {
-		if block.Spent != 2*privacy.One {
-			t.Fatalf("%s has spent %s, after two jobs of 1", block.Day, block.Spent)
-		}
-	}
-	retried, err := cluster.Admin.SubmitRaw(t.Context(), "lost", request, time.Minute)
-	if err != nil || string(retried.Body) != string(released.Body) {
-		t.Errorf("the job gave %s\nand its retry %s, %v", released.Body, retried.Body, err)
-	}
+	wantLostJobPutBack(t, cluster, days, request, released.Body)
 	acknowledgeUntilHealthy(t, cluster)
 	for id := 1; id <= 3; id++ {
 		clustertest.Await(t, func() error {

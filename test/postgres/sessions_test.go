@@ -8,7 +8,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"ration/internal/lab/synth"
 	"ration/internal/schema"
 	"ration/internal/testing/clustertest"
 )
@@ -20,11 +19,7 @@ func (f *fixture) createProject(name, members string) {
 
 func TestTheSearchPathChoosesAmongViews(t *testing.T) {
 	t.Parallel()
-	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
-	north := synth.WholeHealthSchema()
-	north.Name = "north"
-	_, err := f.Admin.CreateDataset(t.Context(), north)
-	clustertest.Must(t, err)
+	f := startWithNorth(t)
 	c := f.connect(1, "SET ration.rho = 1")
 	const create, read = "CREATE VIEW chosen AS SELECT patient_id" + week, "SELECT COUNT(*) FROM chosen"
 	const visible = "SELECT COUNT(*) FROM pg_class WHERE relname = 'chosen' AND pg_table_is_visible(oid)"

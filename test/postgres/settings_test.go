@@ -15,13 +15,19 @@ import (
 	"ration/internal/testing/clustertest"
 )
 
-func TestTheSearchPathChoosesTheDataset(t *testing.T) {
-	t.Parallel()
+// startWithNorth adds a second dataset, which has no days.
+func startWithNorth(t *testing.T) *fixture {
 	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
 	north := synth.WholeHealthSchema()
 	north.Name = "north"
 	_, err := f.Admin.CreateDataset(t.Context(), north)
 	clustertest.Must(t, err)
+	return f
+}
+
+func TestTheSearchPathChoosesTheDataset(t *testing.T) {
+	t.Parallel()
+	f := startWithNorth(t)
 	c := f.connect(1, "SET ration.rho = 1")
 	for _, test := range []struct{ path, sql, state string }{
 		{"north", count, "55000"}, // it has no days yet
@@ -53,11 +59,7 @@ func TestAQueryOfTheSameTableIsOneJobUnderAnyPath(t *testing.T) {
 
 func TestParametersKeepTheirTypesWhereThePathChoosesTheDataset(t *testing.T) {
 	t.Parallel()
-	f := start(t, clustertest.Options{Nodes: 1}, schema.Immediate)
-	north := synth.WholeHealthSchema()
-	north.Name = "north"
-	_, err := f.Admin.CreateDataset(t.Context(), north)
-	clustertest.Must(t, err)
+	f := startWithNorth(t)
 	described, err := f.connect(1, "SET search_path = north").PgConn().Prepare(t.Context(), "", count+"AND age > $1 AND visit_date > $2", nil)
 	clustertest.Must(t, err)
 	if !slices.Equal(described.ParamOIDs, []uint32{pgtype.Int4OID, pgtype.DateOID}) {

@@ -1,12 +1,12 @@
 package tree
 
 import (
-	"cmp"
 	"slices"
 
 	"ration/internal/query/expr"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
+	"ration/internal/spanset"
 	"ration/internal/vocabulary"
 )
 
@@ -54,7 +54,7 @@ func (v *resolver) possible(e *Expr, at *Relation) []vocabulary.Span {
 	}
 	v.asked[column] = true
 	defer delete(v.asked, column)
-	return intersectionOfSpans(v.given(column), v.passing(column, at))
+	return spanset.Intersection(v.given(column), v.passing(column, at))
 }
 
 // namedFor takes a column that is among an expression's choices, and has too many possible IDs to list.
@@ -68,7 +68,7 @@ func (v *resolver) namedFor(choice, e *Expr, possible []vocabulary.Span) []vocab
 	for _, conditions := range v.conditionsFor(choice, e) {
 		ids := possible
 		for _, condition := range conditions {
-			ids = intersectionOfSpans(ids, v.allowedBy(condition, column, &Relation{}))
+			ids = spanset.Intersection(ids, v.allowedBy(condition, column, &Relation{}))
 		}
 		named = unionOfSpans(named, ids)
 	}
@@ -201,7 +201,7 @@ func (v *resolver) passing(column *Column, at *Relation) []vocabulary.Span {
 		isRight := parent.Op == Join && parent.Inputs[1] == r
 		if isBeyond = isBeyond || r == at; parent.Op == Filter || parent.Op == Join && parent.Kind != Full && (isRight || parent.Kind == Inner || parent.Kind == Semi) {
 			for _, condition := range parent.Conditions {
-				ids = intersectionOfSpans(ids, v.allowedBy(condition, column, parent))
+				ids = spanset.Intersection(ids, v.allowedBy(condition, column, parent))
 			}
 		}
 		switch {
@@ -232,7 +232,7 @@ func (v *resolver) allowedBy(condition *Expr, column *Column, holder *Relation) 
 	case len(parts) != 1 || parts[0] != condition:
 		ids = vocabulary.Everything
 		for _, part := range parts {
-			ids = intersectionOfSpans(ids, v.allowedBy(part, column, holder))
+			ids = spanset.Intersection(ids, v.allowedBy(part, column, holder))
 		}
 		return ids
 	case isOperator(condition, "or"):
@@ -326,31 +326,7 @@ func spansOf(numbers ...expr.Value) []vocabulary.Span {
 
 // unionOfSpans takes spans in any order.
 func unionOfSpans(a, b []vocabulary.Span) []vocabulary.Span {
-	spans := slices.Concat(a, b)
-	slices.SortFunc(spans, func(a, b vocabulary.Span) int { return cmp.Compare(a.First, b.First) })
-	set := spans[:0]
-	for _, span := range spans {
-		if last := len(set) - 1; last >= 0 && span.First <= set[last].Last+1 {
-			set[last].Last = max(set[last].Last, span.Last)
-		} else {
-			set = append(set, span)
-		}
-	}
-	return set
-}
-
-func intersectionOfSpans(a, b []vocabulary.Span) (set []vocabulary.Span) {
-	for len(a) > 0 && len(b) > 0 {
-		if first, last := max(a[0].First, b[0].First), min(a[0].Last, b[0].Last); first <= last {
-			set = append(set, vocabulary.Span{First: first, Last: last})
-		}
-		if a[0].Last < b[0].Last {
-			a = a[1:]
-		} else {
-			b = b[1:]
-		}
-	}
-	return set
+	return spanset.Of(slices.Concat(a, b))
 }
 
 func widthOfSpans(spans []vocabulary.Span) (width int) {

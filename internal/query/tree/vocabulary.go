@@ -11,6 +11,7 @@ import (
 	"ration/internal/query/memo"
 	"ration/internal/query/syntax"
 	"ration/internal/schema"
+	"ration/internal/spanset"
 	"ration/internal/vocabulary"
 )
 
@@ -196,7 +197,7 @@ func (l *conceptList) listed(key *Expr) *Expr {
 			l.conditions = append(l.conditions, operator("or", setOfSpans(possible).Of(part.Offset, part), operator("is null", part)))
 		} else if named := l.namedFor(part, key, possible); named != nil {
 			listed = withChoice(listed, part, onlyAmong(setOfSpans(named), part))
-		} else if ids, areFew := l.knownAmong(intersectionOfSpans(possible, l.ofDomains(domains))); areFew {
+		} else if ids, areFew := l.knownAmong(spanset.Intersection(possible, l.ofDomains(domains))); areFew {
 			l.noteOthers(ColumnOf(part), domains)
 			known := onlyAmong(setOfSpans(unionOfSpans(ids, others)), part)
 			listed = listed.Rewrite(func(e *Expr) *Expr { return map[*Expr]*Expr{part: known}[e] })

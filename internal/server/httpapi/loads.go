@@ -124,15 +124,7 @@ func (h *loadRoutes) addLoadRoutes(s *Server) {
 		s.add(r, func(c *call) error {
 			defer h.steps.begin(c)()
 			var request apitypes.CommitRequest
-			if c.request.ContentLength != 0 {
-				if err := c.decode(&request, maxCommitBytes); err != nil {
-					return err
-				}
-			}
-			if err := c.hear(r); err != nil {
-				return err
-			}
-			dataset, err := c.dataset()
+			dataset, err := c.readStep(r, c.request.ContentLength != 0, &request)
 			if err != nil {
 				return err
 			}

@@ -140,15 +140,7 @@ func handleLongStep[In, Out any](s *Server, h *loadRoutes, r route, step func(*c
 	s.add(r, func(c *call) error {
 		defer h.steps.begin(c)()
 		var request In
-		if r.request != nil {
-			if err := c.decode(&request, maxCommitBytes); err != nil {
-				return err
-			}
-		}
-		if err := c.hear(r); err != nil {
-			return err
-		}
-		dataset, err := c.dataset()
+		dataset, err := c.readStep(r, r.request != nil, &request)
 		if err != nil {
 			return err
 		}
@@ -158,4 +150,17 @@ func handleLongStep[In, Out any](s *Server, h *loadRoutes, r route, step func(*c
 		}
 		return c.reply(apitypes.NewReply(http.StatusOK, reply))
 	})
+}
+
+// readStep reads a long step's body into request, if it has one, and finds its dataset.
+func (c *call) readStep(r route, hasBody bool, request any) (*catalog.Dataset, error) {
+	if hasBody {
+		if err := c.decode(request, maxCommitBytes); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.hear(r); err != nil {
+		return nil, err
+	}
+	return c.dataset()
 }

@@ -8,7 +8,6 @@ import (
 	"ration/internal/apitypes"
 	"ration/internal/day"
 	"ration/internal/query/syntax"
-	"ration/internal/schema"
 )
 
 func onDay(today day.Day) apitypes.JobRequest {
@@ -65,8 +64,7 @@ func TestARangeStopsEarlyOnlyWhereItsQueryLeavesThatOpen(t *testing.T) {
 }
 
 func TestAnOpenEndKeepsTheStartsOfSpansThatItsQueryNames(t *testing.T) {
-	f := newFixture(t, 1, immediate())
-	declared, err := schema.ParseDataset([]byte(`
+	f := fixtureWith(t, `
 name: clinic
 cap: {rho: 1000}
 unit: {column: patient, days_per_year: 24}
@@ -76,10 +74,7 @@ tables:
     span: {start: since, end: until}
     rows_per_year: 1
     columns: {since: {type: date, min: 1960-01-01, max: 2039-12-31}, until: {type: date, min: 1960-01-01, max: 2039-12-31}}
-`))
-	f.must(err)
-	_, err = f.catalog.CreateDataset(t.Context(), "admin", declared, immediate())
-	f.must(err)
+`)
 	const lastOfLabs = 5
 	f.loadDays(tableLoad{table: 0, id: 11}, day.Range{First: loaded.First, Last: lastOfLabs})
 	f.loadTable(tableLoad{table: 1, id: 12})
@@ -101,8 +96,7 @@ tables:
 }
 
 func TestAnEndThatFollowsFromAColumnsBoundsIsOpen(t *testing.T) {
-	f := newFixture(t, 1, immediate())
-	declared, err := schema.ParseDataset([]byte(`
+	f := fixtureWith(t, `
 name: clinic
 cap: {rho: 1000}
 unit: {column: patient, days_per_year: 24}
@@ -112,10 +106,7 @@ tables:
     day: {column: day}
     rows_per_day: 1
     columns: {born: {type: date, min: 1940-01-01, max: 1969-12-31}, year_of_birth: {type: integer, min: 1940, max: 1969}}
-`))
-	f.must(err)
-	_, err = f.catalog.CreateDataset(t.Context(), "admin", declared, immediate())
-	f.must(err)
+`)
 	labs := day.Range{First: loaded.First + 2, Last: 5}
 	f.loadDays(tableLoad{table: 0, id: 11}, labs)
 	f.loadTable(tableLoad{table: 1, id: 12})

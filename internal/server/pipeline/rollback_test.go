@@ -26,13 +26,18 @@ tables:
 // A tableLoad names a load by its table's position, and by an ID that stands for its rows.
 type tableLoad struct{ table, id int }
 
-// clinicAfter returns a fixture whose dataset has had some loads.
-func clinicAfter(t *testing.T, loads []tableLoad) *fixture {
+func fixtureWith(t *testing.T, dataset string) *fixture {
 	f := newFixture(t, 1, immediate())
-	declared, err := schema.ParseDataset([]byte(clinic))
+	declared, err := schema.ParseDataset([]byte(dataset))
 	f.must(err)
 	_, err = f.catalog.CreateDataset(t.Context(), "admin", declared, immediate())
 	f.must(err)
+	return f
+}
+
+// clinicAfter returns a fixture whose dataset has had some loads.
+func clinicAfter(t *testing.T, loads []tableLoad) *fixture {
+	f := fixtureWith(t, clinic)
 	for _, load := range loads {
 		f.loadTable(load)
 	}
