@@ -86,7 +86,7 @@ Every statistical test here has fixed seeds, so none fails by chance while the c
 | The choice of a holder | The argument holds: a holder's speed is noted only from scans in lanes, with their delay. Its weights were not checked. |
 | Jitter with marks | Sound. A job holds its marks before it takes its jitter, and one that it must make counts in every tier. |
 | Scanning on all cores | Sound. One thread never scans, and the copy of a column to memory pauses like the rest of a build. |
-| The fits' open intervals | They use only noisy totals, so they cost no privacy. Their formulas were not derived again. [Measured intervals](measured-intervals.md) and two testers have tried them since. |
+| The fits' open intervals | They use only noisy totals, so they cost no privacy. Their formulas were not derived again. [Measured intervals](measured-intervals.md) and testers have tried them since. |
 | Reuse after a rollback | Sound. A node that lacks a pin's history says nothing, so the home neither reuses nor charges on its word. |
 | Jobs during an upgrade | Deleted with the code for 0.5.0 |
 | A request's wait for a folder | Sound. It comes before any charge, is bounded, and wakes only on the catalog's versions. |
