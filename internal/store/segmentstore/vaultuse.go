@@ -50,19 +50,18 @@ func (u *vaultUse) shippedFor(view *catalog.View, manifest key) *sync.Map {
 
 type listingTimeKey struct{}
 
-// TimingListings returns a context in which the time of each listing of the vault is added to a sum. It is for one goroutine.
+// TimingListings returns a context in which the time of each listing of the vault, less its stalls, is added to a sum. It is for one goroutine.
 func TimingListings(ctx context.Context, sum *time.Duration) context.Context {
 	return context.WithValue(ctx, listingTimeKey{}, sum)
 }
 
 // beginListing returns the context for one. Only silence ends it, since a large dataset's takes minutes.
 func beginListing(ctx context.Context) (_ context.Context, end func()) {
-	began := time.Now()
 	ctx, stop := vault.UntilSilent(ctx, transferTimeout)
 	return ctx, func() {
+		worked := stop()
 		if sum, isTimed := ctx.Value(listingTimeKey{}).(*time.Duration); isTimed {
-			*sum += time.Since(began)
+			*sum += worked
 		}
-		stop()
 	}
 }
