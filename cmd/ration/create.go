@@ -205,7 +205,10 @@ func printMeaning(w io.Writer, declared *schema.Dataset, buys []purchase) {
 	fmt.Fprintln(w, ".")
 }
 
-// exampleTable returns the first table whose rows can be counted alone.
+// exampleTable returns the first table of events, or else of spans, whose counts are priced otherwise.
 func exampleTable(declared *schema.Dataset) *schema.Schema {
-	return declared.Tables[max(0, slices.IndexFunc(declared.Tables, func(table *schema.Schema) bool { return !table.IsUndated() }))]
+	if first := slices.IndexFunc(declared.Tables, (*schema.Schema).HasEvents); first >= 0 {
+		return declared.Tables[first]
+	}
+	return declared.Tables[max(0, slices.IndexFunc(declared.Tables, (*schema.Schema).HasSpans))]
 }

@@ -19,3 +19,16 @@ func TestLoadingThreeYearsDoesNotRaiseTheLossThatWasStatedForThem(t *testing.T) 
 		}
 	}
 }
+
+func TestExampleCountsAreOfEventsIfThereAreAny(t *testing.T) {
+	tables := []*schema.Schema{
+		{Name: "people"},
+		{Name: "periods", Day: schema.Day{Span: schema.Span{Start: "first", End: "last"}}},
+		{Name: "visits", Day: schema.Day{Column: "date"}},
+	}
+	for i, want := range tables {
+		if got := exampleTable(&schema.Dataset{Tables: tables[:i+1]}); got != want {
+			t.Errorf("got %s, want %s", got.Name, want.Name)
+		}
+	}
+}

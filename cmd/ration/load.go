@@ -289,7 +289,7 @@ func printFindings(w io.Writer, report *load.Report) {
 	}
 	fmt.Fprintln(w)
 	printTable(w, []string{"COLUMN", "ROWS", "PROBLEM", "LINES"}, rows)
-	if slices.ContainsFunc(report.Findings, func(finding load.Finding) bool { return finding.Problem.MakesNull() }) {
+	if slices.ContainsFunc(report.Findings, load.Finding.MayBeHidden) {
 		fmt.Fprintln(w, "\nGROUP BY hides a group of NULLs that is lost in the noise, unless the schema has nullable: true there.")
 	}
 }

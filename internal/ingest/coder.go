@@ -58,12 +58,14 @@ func newCoder(plan *plan, layout *layout) *coder {
 		vectors:     make([][]uint32, len(layout.fields)),
 	}
 	for _, field := range layout.fields {
-		c.findings = append(c.findings, findings{column: field.header})
+		c.findings = append(c.findings, findings{column: field.header, nullable: field.nullable})
 	}
 	for _, column := range plan.schema.Columns {
-		c.findings = append(c.findings, findings{column: column.Name})
+		c.findings = append(c.findings, findings{column: column.Name, nullable: column.Nullable})
 	}
-	c.findings = append(c.findings, findings{})
+	// A row whose patient is unknown lacks all of the patient file's values.
+	lacksGroup := slices.ContainsFunc(plan.patients.fields, func(f field) bool { return !f.nullable })
+	c.findings = append(c.findings, findings{nullable: !lacksGroup})
 	return c
 }
 

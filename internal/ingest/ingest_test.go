@@ -95,6 +95,14 @@ func spellFindings(report Report) string {
 	return strings.Join(findings, " ")
 }
 
+func TestOnlyTheNullsOfAColumnThatIsNotNullableMayBeHidden(t *testing.T) {
+	s := testSchema(t, "columns: {age: {type: integer, min: 0, max: 110, nullable: true}, ok: {type: boolean}}")
+	_, report, err := readDays(s, write(t, "id,date,age,ok\n1,2026-12-01,,Y\n2,2026-12-01,40,\n"), Options{Days: december})
+	if err != nil || spellFindings(report) != "age/empty@2 ok/empty@3" || report.Findings[0].MayBeHidden() || !report.Findings[1].MayBeHidden() {
+		t.Errorf("got %+v, %v", report.Findings, err)
+	}
+}
+
 func TestTheRuleForBadValues(t *testing.T) {
 	s := testSchema(t, "columns: {age: {type: integer, min: 0, max: 110}, zip: {type: category, values: [02155, NA]}, ok: {type: boolean}}")
 	days, report, err := readDays(s, write(t, `id,date,age,zip,ok

@@ -30,9 +30,13 @@ type Finding struct {
 	Count         int64     `json:"count"`
 	Examples      []Example `json:"examples"` // the first maxExamples in the file
 
-	subject  int      // its position in coder.findings
+	subject  int // its position in coder.findings
+	nullable bool
 	patients []uint64 // the hashes of up to fewRows of those whose rows have the problem Other
 }
+
+// MayBeHidden reports whether it is about NULLs that GROUP BY need not list.
+func (f Finding) MayBeHidden() bool { return f.Problem.MakesNull() && !f.nullable }
 
 // An Example is a place in a file. In Parquet, Line is the row's number.
 type Example struct {
@@ -158,6 +162,7 @@ func (f *Finding) locate(file *table.File) {
 
 // findings are one goroutine's findings in one column.
 type findings struct {
+	nullable  bool
 	column    string
 	byProblem [problemCount]Finding
 }
@@ -176,7 +181,7 @@ func (d *Days) gather(coders []*coder) error {
 	var found []Finding
 	for subject, first := range coders[0].findings {
 		for problem := range problemCount {
-			finding := Finding{InPatientFile: layout.ofPatients, Column: first.column, Problem: problem, subject: subject}
+			finding := Finding{InPatientFile: layout.ofPatients, Column: first.column, Problem: problem, subject: subject, nullable: first.nullable}
 			for _, coder := range coders {
 				finding.merge(coder.findings[subject].byProblem[problem])
 			}

@@ -157,15 +157,15 @@ func (p TimePrice) LeastOffer(longest time.Duration) (_ TooLittle, exists bool) 
 	return TooLittle{"rho", roundedAbove(enough.Float64())}, p.Jitter(enough) <= longest
 }
 
-// TooLittle refuses an offer that would leave nothing for the noise, or too little for the time.
+// TooLittle refuses an asked cost that would leave nothing for the noise, or too little for the time.
 type TooLittle struct {
-	Name  string // of the cost that was offered: rho or epsilon
+	Name  string // of the cost that was asked: rho or epsilon
 	Least string // a round amount that would run
 }
 
 func (e TooLittle) Error() string {
-	return fmt.Sprintf("this offer does not cover what the query's running time can tell about a patient: "+
-		"offer at least %s = %s, or ask for fewer aggregates, groups and columns", e.Name, e.Least)
+	return fmt.Sprintf("this %s is too little to pay for what the query's running time can tell about a patient: "+
+		"give at least %[1]s = %s, or ask for fewer aggregates, groups and columns", e.Name, e.Least)
 }
 
 // roundedAbove returns a number of two digits that is above a positive x.

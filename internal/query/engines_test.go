@@ -256,7 +256,7 @@ func TestARefusalOfACheapJobInLanesNamesAnOfferThatRuns(t *testing.T) {
 		return err
 	}
 	err := offer("2e-9")
-	named := regexp.MustCompile(`offer at least rho = ([^,]+),`).FindStringSubmatch(fmt.Sprint(err))
+	named := regexp.MustCompile(`give at least rho = ([^,]+),`).FindStringSubmatch(fmt.Sprint(err))
 	if named == nil {
 		t.Fatalf("the refusal names no offer: %v", err)
 	}
