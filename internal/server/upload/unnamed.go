@@ -28,6 +28,7 @@ func (t *trial) checkUnnamed() error {
 	if unlike := t.days[0].unsure; t.load.IsUndated() && t.Source != "" && unlike > 0 {
 		return stop(apitypes.CodeUnsureRepeats, "%d of the file's patients have another row, which would go on counting, as only one of the two loads names a source. "+
 			"If those came from %s, hand them over: give --repeats skip, and then have a steward load this table's file with --delete --repeats skip and no --source. "+
+			"Any other source's rows of these patients must be deleted before that, and loaded again afterwards, or they may show instead. "+
 			"If they are another sender's, give --repeats skip for this load, and have %[2]s send later ones with --beside-unnamed", unlike, t.Source)
 	}
 	if lacked := t.lackedUnnamed(); lacked > 0 {

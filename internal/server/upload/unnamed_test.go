@@ -168,6 +168,37 @@ func TestANamedFeedsChangeOfAPatientStopsUntilItsRowsAreHandedOver(t *testing.T)
 	}
 }
 
+func TestATableIsHandedOverPastAnEarlierSource(t *testing.T) {
+	t.Parallel()
+	for _, isMending := range []bool{false, true} {
+		c, store := newMemoryCluster(t, membersWith(`{one_row_per: patient, columns: {n: {type: integer, min: 1, max: 9}}}, others: {day: {column: date}, rows_per_day: 1}`))
+		c.header = "id,n"
+		show := func(want string, options load.Options, rows ...string) {
+			t.Helper()
+			options.Table, options.Undated = "members", true
+			c.loaded(load.File(t.Context(), c.client, "members", c.write(append(rows, "")), options))
+			c.check(store.catchUp(c.members(), true))
+			c.equal(fmt.Sprint(slices.Sorted(slices.Values(slices.Concat(store.rows(c, day.Undated).Values...)))), want)
+		}
+		north, south := []string{"1,1", "2,3"}, []string{"1,7", "2,8", "3,9"}
+		deleting := func(source string) load.Options {
+			return load.Options{Source: source, Delete: true, Repeats: load.SkipRepeats}
+		}
+		show("[1 2]", load.Options{}, "1,1", "2,2")
+		show("[1 2 9]", load.Options{Source: "south", BesideUnnamed: true}, south...)
+		show("[1 2 9]", load.Options{Source: "north", Repeats: load.SkipRepeats}, north...)
+		if isMending {
+			show("[7 8 9]", deleting(""), north...)
+			show("[1 3 9]", deleting("south"), north...)
+		} else {
+			show("[1 2 9]", deleting("south"), north...)
+			show("[1 3 9]", deleting(""), north...)
+		}
+		show("[1 3 9]", load.Options{Source: "south"}, south...)
+		show("[3 4 9]", load.Options{Source: "north", Correct: true}, "1,4")
+	}
+}
+
 func TestANamedFeedFindsItsUnnamedRowUnderAMergedID(t *testing.T) {
 	t.Parallel()
 	for _, named := range []load.Options{{}, {Correct: true}, {Append: true}} {
