@@ -6,7 +6,6 @@ import itertools
 import json
 import shutil
 import signal
-import subprocess
 
 from lab import TMP, Cluster, write
 from steps import folder, healthy, memory, problems, until
@@ -83,13 +82,6 @@ def count(c, sql="SELECT COUNT(*) FROM visits", first=DAY, last=None, **more):
     return reply["rows"][0][0]
 
 
-def run(c, *words, timeout=200):
-    """The command with just these words, which may fail."""
-    return subprocess.run(
-        [c.binary, *map(str, words)], capture_output=True, text=True, env=c.env(), timeout=timeout
-    )
-
-
 def every(c):
     return range(len(c.nodes))
 
@@ -108,46 +100,6 @@ def kill_all(c):
 def start_all(c):
     for node in every(c):
         c.start(node)
-
-
-def back_up(c, nodes=None):
-    """Copies the disks of stopped machines. Returns a function that puts them back, as on machines that then
-    boot.
-    """
-    nodes, copy = nodes or every(c), TMP / f"backup{next(_numbers)}"
-    parts = [(folder(c, node, part), copy / f"{part}{node}") for node in nodes for part in ("config", "data")]
-    marks = {path: path.read_bytes() for node in nodes for path in memory(c, node)}
-    for original, saved in parts:
-        shutil.copytree(original, saved)
-
-    def put_back(with_memory=False):
-        for original, saved in parts:
-            shutil.rmtree(original)
-            shutil.copytree(saved, original)
-        for path in [path for node in nodes for path in memory(c, node)]:
-            path.unlink(missing_ok=True)
-        for path, content in marks.items() if with_memory else ():
-            path.write_bytes(content)
-
-    return put_back
-
-
-def unmount_vault():
-    VAULT.rename(AWAY)
-    VAULT.mkdir(exist_ok=True)
-
-
-def mount_vault():
-    VAULT.rename(TMP / f"hidden{next(_numbers)}")
-    AWAY.rename(VAULT)
-
-
-def restore_on_empty_disks(c):
-    for node in every(c):
-        shutil.rmtree(folder(c, node))
-    start_all(c)
-    c.cli("restore", "--config", folder(c, 0, "config"), "--all", "--yes", "--wait", "2m")
-    healthy(c)
 
 
 def lose_all_rows(c):

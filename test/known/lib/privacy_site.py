@@ -103,13 +103,6 @@ def day(text: Any, plus: int = 0) -> datetime.date:
     return datetime.date.fromisoformat(str(text)) + datetime.timedelta(plus)
 
 
-def loss_of(answer: dict[str, Any], patients: int = 1) -> float:
-    """What one of some equal patients, who are all that the dataset has, loses to an answer with one Gaussian
-    noise."""
-    (noise,) = answer["receipt"]["release"]["noise"]
-    return sum((row[-1] / patients / noise["scale"]) ** 2 / 2 for row in answer["rows"])
-
-
 def clinic(site: Site, cap: dict[str, float], days_per_year: int, **unit: Any) -> None:
     """The dataset clinic, whose table visits keeps one row of a patient a day."""
     table = {"day": {"column": "visit_date"}, "rows_per_day": 1, "columns": {"urgent": {"type": "boolean"}}}

@@ -79,7 +79,3 @@ def followed(dice: random.Random, yearly_rate: float, longest: int) -> tuple[int
     came."""
     days = math.ceil(365.25 * dice.expovariate(yearly_rate))
     return min(days, longest), days <= longest
-
-
-def chance(dice: random.Random, log_odds: float) -> bool:
-    return dice.random() < 1 / (1 + math.exp(-log_odds))

@@ -1,6 +1,5 @@
 """A cluster with a vault of one store or three, and the steps of a restore."""
 
-import json
 import shutil
 import subprocess
 from pathlib import Path
@@ -75,11 +74,3 @@ def empty(path: Path) -> None:
 
 def visits(name: str, patients: Any, day: str) -> Path:
     return write(name, "patient_id,visit_date,age\n" + "".join(f"{p},{day},30\n" for p in patients))
-
-
-def count(c: Cluster, name: str, first: str, last: str, dataset: str = "visits", node: int = 0) -> Any:
-    """A nearly exact count, or the refusal."""
-    code, job = c.decided_job(
-        c.admin, name, f"SELECT COUNT(*) FROM {dataset}", first, last, node, rho=1000, seconds=30
-    )
-    return round(job["rows"][0][0]) if code == 200 else (code, json.dumps(job)[:300])

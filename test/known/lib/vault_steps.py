@@ -7,7 +7,6 @@ import http.client
 import http.server
 import os
 import re
-import shutil
 import subprocess
 import threading
 import urllib.error
@@ -18,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from lab import PORT, TMP, Cluster, spawn
-from steps import folder, healthy, until
+from steps import healthy, until
 
 VAULT, AWAY = TMP / "vault", TMP / "away"
 
@@ -34,39 +33,6 @@ def run(
     """The command with just these words, which may fail."""
     words = [cluster.binary, *map(str, args)]
     return subprocess.run(words, capture_output=True, text=True, env=cluster.env(token), timeout=timeout)
-
-
-def last_line(done: subprocess.CompletedProcess[str]) -> str:
-    return ((done.stderr if done.returncode else done.stdout).strip().splitlines() or [""])[-1]
-
-
-def drill(cluster: Cluster, *more: str) -> subprocess.CompletedProcess[str]:
-    return run(cluster, "vault", "drill", "--config", folder(cluster, 0, "config"), *more)
-
-
-def lose_disks(cluster: Cluster, nodes: Any = None) -> None:
-    """Starts nodes again on empty disks, by default all."""
-    nodes = range(len(cluster.nodes)) if nodes is None else nodes
-    for node in nodes:
-        cluster.signal(node, 9)
-    for node in nodes:
-        cluster.kill(node)
-        shutil.rmtree(folder(cluster, node))
-    for node in nodes:
-        cluster.start(node)
-
-
-def restore(cluster: Cluster, *what: Any, node: int = 0) -> subprocess.CompletedProcess[str]:
-    return run(
-        cluster,
-        "restore",
-        "--config",
-        folder(cluster, node, "config"),
-        *(what or ["--all"]),
-        "--yes",
-        "--wait",
-        "1m",
-    )
 
 
 class MinIO:

@@ -2,7 +2,6 @@
 
 import datetime
 import json
-import resource
 import time
 
 from lab import write
@@ -44,22 +43,6 @@ def ask(cluster, token, name, sql, first, last, wait=10, **more):
 
 def fetch(cluster, token, name, wait=0, node=0):
     return cluster.http("GET", f"/v1/jobs/{name}?wait={wait}", token, node=node, timeout=wait + 20)[1]
-
-
-def brief(job):
-    return {k: v for k, v in (job or {}).items() if k in ("state", "rows", "charged", "reused", "reason")}
-
-
-def limit_memory(cluster, gib=4):
-    """Gives each node as much memory as docs/sizing.md asks for."""
-    for node in cluster.nodes:
-        resource.prlimit(node["pid"], resource.RLIMIT_DATA, (gib << 30, gib << 30))
-
-
-def out_of_memory(cluster):
-    """The nodes, counted from 1, that have died for want of memory."""
-    logs = sorted((cluster.dir / "logs").glob("node*.log"))
-    return [n + 1 for n, log in enumerate(logs) if "out of memory" in log.read_text(errors="replace")]
 
 
 def reserve_first_day(cluster, part, member):
