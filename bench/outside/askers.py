@@ -75,7 +75,7 @@ class Analyst:
     def name_job(self, asked: dict[str, Any]) -> str:
         body = asked["request"]
         bound = hashlib.sha256("\n".join(body.get(key, "") for key in ("from", "to", "sql")).encode())
-        job = f"{self.name}-{next(self.numbers)}-binds-{bound.hexdigest()[:16]}"
+        job = f"{self.name}-{next(self.numbers)}" + random.choice(["", f"-binds-{bound.hexdigest()[:16]}"])
         self.session.note("job", user=self.name, id=job, **asked)
         self.jobs[job] = body
         return job
@@ -183,7 +183,8 @@ class Analyst:
         self.session.note("list", user=self.name, jobs=listed)
 
     def read_all(self, cancel: bool) -> None:
-        for job, body in list(self.jobs.items()):
+        def read(job: str) -> None:
+            body = self.jobs[job]
             state = self.persist(
                 "PUT" if body and not cancel and random.random() < 0.5 else "GET", job, 60, wait=0
             )
@@ -191,6 +192,9 @@ class Analyst:
                 self.persist("DELETE", job, 60)
             if cancel and body:
                 self._read_price(job)
+
+        with ThreadPoolExecutor(3) as pool:
+            list(pool.map(read, list(self.jobs)))
 
     def _read_price(self, job: str) -> None:
         status, text = self.session.cluster.request("GET", f"/v1/prices/{job}", self.token)

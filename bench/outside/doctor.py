@@ -218,6 +218,12 @@ def a_job_pays_more_than_it_asked(record: Record, copy: Record) -> None:
     reword(copy, paid(record), charged=6)
 
 
+@fraud("wrong_charge")
+def a_count_pays_a_little_less_than_it_asked(record: Record, copy: Record) -> None:
+    end = paid(record, question="sites")
+    reword(copy, end, charged=end["reply"]["charged"] - 5e-12)
+
+
 @fraud("wrong_value")
 def a_study_is_half_a_family_off(record: Record, copy: Record) -> None:
     end = paid(record, question="rate")
@@ -294,6 +300,13 @@ def a_running_node_closes_a_connection(record: Record, copy: Record) -> None:
     query, later = record.of("query")[0], copy.events[-1]["time"] + 1
     lost = {"sqlstate": None, "error": "server closed the connection unexpectedly", "closed": True}
     copy.events.append(query | lost | {"sent": later, "time": later})
+
+
+@fraud("connection_closed")
+def a_healthy_node_refuses_a_sign_in(record: Record, copy: Record) -> None:
+    query, later = record.of("query")[0], copy.events[-1]["time"] + 1
+    refused = {"sqlstate": None, "error": "FATAL: Reason: catalog_stale", "closed": True}
+    copy.events.append(query | refused | {"sent": later, "time": later})
 
 
 @fraud("wrong_view")

@@ -76,7 +76,8 @@ def connection_closed(record: Record) -> Cases:
         stops = [stop for stop in record.of("stop") if query["node"] in stop["nodes"]]
         stopped = any(stop["began"] < query["time"] and query["sent"] < stop["time"] for stop in stops)
         said = str(query.get("error"))
-        is_refused = "FATAL" in said and "Reason: catalog_stale" in said  # a sign-in, as before a restore
+        in_fault = any(e["began"] < query["time"] and query["sent"] < e["time"] for e in record.of("episode"))
+        is_refused = in_fault and "FATAL" in said and "Reason: catalog_stale" in said  # a sign-in
         if query.get("closed") and not stopped and not is_refused:
             yield f"node {query['node'] + 1} at {query['time']}: {query['error']} for {query['request']}"
 
@@ -86,7 +87,7 @@ def wrong_charge(record: Record) -> Cases:
         charged, asked = units(end["reply"]["charged"]), end["reply"]["receipt"]["request"]
         wide = "wide" in end["reply"]["receipt"]["release"]
         sent = record.asked[job]["request"] if job in record.asked else asked
-        rounding = 20  # a fit rounds down the cost of each of its passes
+        rounding = 20 if "regression" in sent["sql"] else 1  # a fit rounds the cost of each pass down
         if charged > units(sent["rho"]) or (charged < units(sent["rho"]) - rounding and not wide):
             yield f"{job} asked for {sent['rho']} and paid {end['reply']['charged']}"
         if sent.get("project") != asked.get("project") or (wide and sent.get("daily")):

@@ -16,18 +16,19 @@ from typing import Any
 import disks
 import judge
 import patients
-from machines import SLOTS, VAULT, Site, set_clock
+from machines import SHARDS, SLOTS, VAULT, Site, set_clock
 from traffic import Job, Traffic
 
 OF_NODES = ["kill", "kill_leaders", "pause", "stutter", "cut_zone", "split", "power_zone", "power_all"]
-OF_NODES += ["restart", "clocks", "clocks", "shard_away"]
-OF_VAULT = ["calm"] * 5 + ["vault_killed", "vault_paused", "vault_cut_from_zone"]
+OF_NODES += ["restart", "clocks", "clocks", "shard_away", "shard_stranded"]
+OF_VAULT = ["calm"] * 5 + ["vault_killed", "vault_paused", "vault_cut_from_zone", "vault_slow"]
 
 
 class Faults:
     def __init__(self, traffic: Traffic, seed: int) -> None:
         self.traffic, self.site, self.chance = traffic, traffic.site, random.Random(seed)
         self.wanted: list[list[int]] = []
+        self.catalog: list[int] = []
         self.leaders: list[int] = []
         self.one_zone = False  # to be killed: an allowance needs a replica that has not restarted
         self.leaving: set[int] = set()
@@ -53,6 +54,7 @@ class Faults:
         if status == 200:
             shown = json.loads(text)
             self.wanted = [shard["wanted"] for shard in shown["shards"]]
+            self.catalog = shown["catalog"]["wanted"]
             self.leaders = [shard["leader"] for shard in shown["shards"]]
             self.traffic.note("status", leaders=self.leaders, problems=shown["problems"])
 
@@ -98,6 +100,37 @@ class Faults:
     def shard_away(self, seconds: float) -> list[int]:
         return self._down(self.chance.sample(self.chance.choice(self.wanted), 2), seconds)
 
+    def shard_stranded(self, seconds: float) -> list[int]:
+        """A shard logs charges that it can't ship, and then loses its majority. Vetoes must void them."""
+        last = self.chance.randrange(90, patients.DAYS)  # its shard is the jobs' home
+        nodes = self.wanted[(patients.SINCE_1970 + last) // 28 % SHARDS]
+        jobs = [self.traffic.job("ann6", "sites", range(last - 60, last + 1)) for _ in range(12)]
+        self.site.wires.cut(links := [(node, VAULT) for node in nodes])
+        with ThreadPoolExecutor(len(jobs)) as pool:
+            for job in jobs:
+                pool.submit(self.traffic.call, "PUT", job)
+            time.sleep(1)
+            self._paused(nodes, seconds)
+        self.site.wires.cut(links, False)
+        return nodes
+
+    def shard_lost(self, seconds: float) -> list[str]:
+        """Two of a shard's disks are lost, and each group that this freezes is restored under load."""
+        site = self.site
+        lost = set(self.chance.sample(self.chance.choice(self.wanted), 2))
+        groups = [f"--shard={n}" for n, nodes in enumerate(self.wanted) if len(lost & set(nodes)) > 1]
+        groups += ["--catalog"] if lost <= set(self.catalog) else []
+        with site.lock:
+            site.kill(list(lost))
+            time.sleep(seconds)
+            for node in lost:
+                site.empty(node)
+                site.must("disk", "new", "--config", site.config(node))
+                site.start(node)
+        config = site.config(next(node for node in site.nodes if node not in lost))
+        self.traffic.insist("restore", "--config", config, *groups, "--yes", "--wait=2m")
+        return groups
+
     def power_zone(self, seconds: float) -> list[int]:
         return self._down(self._zone(), seconds, power=True)
 
@@ -141,8 +174,13 @@ class Faults:
         self.site.wires.cut(links)
         cut = time.time()
         for _ in range(2):
-            with ThreadPoolExecutor() as pool:
-                list(pool.map(self.traffic.ask_only, side))
+            others = [node for node in self.site.nodes if node not in side]
+            with ThreadPoolExecutor(32) as pool:
+                asked = [pool.submit(self.traffic.ask_only, node) for node in side]
+                pairs = zip(side * 2, others * 2, strict=False)
+                asked += [pool.submit(self.traffic.ask_twins, *pair) for pair in pairs]
+            for done in asked:
+                done.result()
             time.sleep(seconds / 2)
         healed = time.time()
         self.site.wires.cut(links, False)
@@ -167,6 +205,12 @@ class Faults:
         began = time.time()
         self._paused([VAULT], seconds)
         return {"from": began + 0.1, "to": began + seconds}
+
+    def vault_slow(self, seconds: float) -> None:
+        """Each call takes up to two seconds, which is too short for an outage."""
+        for _ in range(int(seconds)):
+            self._paused([VAULT], 1.8)
+            time.sleep(0.2)
 
     def vault_cut_from_zone(self, seconds: float) -> list[int]:
         self.site.wires.cut(links := [(node, VAULT) for node in self._zone()])
@@ -270,6 +314,8 @@ def play(traffic: Traffic, options: argparse.Namespace) -> None:
         time.sleep(1)
     if not traffic.allowed:
         traffic.toggle_access()
+    state = json.loads(traffic.insist("project", "show", "study")[1])["state"]
+    traffic.note("verdict", what="project", code=state != "open", said=state)
     take_stock(traffic, "settled", options.source)
     code, out, error = site.command("vault", "drill", "--config", site.config(site.nodes[0]))
     traffic.note("verdict", what="drill", code=code, said=(out + error)[-900:])

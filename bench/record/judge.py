@@ -19,6 +19,7 @@ from traffic import final
 Event = dict[str, Any]
 Cases = Iterator[str]
 OUTAGES = ("vault_killed", "vault_paused")
+CONFLICT = json.dumps({"reason": {"code": "id_reused", "message": "doctored"}})
 
 
 def units(rho: Any) -> int:
@@ -61,6 +62,14 @@ class Record:
     def answers(self) -> dict[str, Event]:
         return {job: end for job, end in self.ends.items() if end["state"] == "answered"}
 
+    @cached_property
+    def namesakes(self) -> dict[str, list[str]]:
+        """The other requests that were sent under each job's ID."""
+        named = defaultdict(list)
+        for job in self.calls:
+            named[self.jobs[job]["name"]].append(job)
+        return {job: [other for other in jobs if other != job] for jobs in named.values() for job in jobs}
+
     def sent(self, job: str) -> float:
         return float(min(call["sent"] for call in self.calls[job]))
 
@@ -94,7 +103,13 @@ def unfinished(record: Record) -> Cases:
     if not record.of["finished"]:
         yield "the run did not finish"
     else:
-        yield from (f"{job} never ended" for job in record.calls if job not in record.ends)
+        for job, others in record.namesakes.items():
+            # A fault can leave both requests with 409, as api.md says.
+            was_cut_short = any(record.calls[one][0]["status"] in (0, 503) for one in [job, *others])
+            has_rival = was_cut_short or any(other in record.ends for other in others)
+            lost_its_id = record.calls[job][-1]["status"] == 409 and has_rival
+            if job not in record.ends and not lost_its_id:
+                yield f"{job} never ended: {record.calls[job][-1]['text']}"
 
 
 def verdict(record: Record) -> Cases:
@@ -115,8 +130,34 @@ def no_reason(record: Record) -> Cases:
     for call in record.of["call"]:
         if call["status"] > 200:
             reason = json.loads(call["text"]).get("reason", {})
-            if not (reason.get("code") and reason.get("message")) or call["status"] in (400, 401, 409, 500):
+            wrong = (400, 401, 500) if record.namesakes[call["id"]] else (400, 401, 409, 500)
+            if not (reason.get("code") and reason.get("message")) or call["status"] in wrong:
                 yield str(call)
+
+
+def id_reused(record: Record) -> Cases:
+    """Of the requests under one ID, only one is ever queued or answered."""
+    taken = {}
+    for job, calls in record.calls.items():
+        if times := [call["time"] for call in calls if call["status"] in (200, 202)]:
+            taken[job] = min(times)
+    for job, moment in taken.items():
+        for other in record.namesakes[job]:
+            if taken.get(other, moment) < moment:
+                since = min(record.sent(job), record.sent(other))
+                yield f"{job} and {other} both have {record.jobs[job]['name']} {record.during(since, moment)}"
+
+
+def _unlisted(record: Record, page: Event) -> list[str]:
+    paid = (record.jobs[job] for job, end in record.answers.items() if end["time"] < page["sent"])
+    return [j["name"] for j in paid if j["user"] == page["user"] and page["names"].count(j["name"]) != 1]
+
+
+def wrong_list(record: Record) -> Cases:
+    """A list has each earlier answer once, or warns that it may not."""
+    for page in record.of["list"]:
+        if not page["incomplete"] and (names := _unlisted(record, page)):
+            yield f"a list lacks or repeats {names} {record.during(page['sent'], page['time'])}"
 
 
 def wrong_access(record: Record) -> Cases:
@@ -185,7 +226,9 @@ def wrong_value(record: Record) -> Cases:
 
 def wrong_charge(record: Record) -> Cases:
     for job, end in record.answers.items():
-        if not 0 <= units(record.jobs[job]["request"]["rho"]) - units(end["reply"]["charged"]) <= 100:
+        asked = record.jobs[job]
+        rounding = 20 if asked["question"] in patients.FITS else 1  # a fit rounds the cost of each pass down
+        if not 0 <= units(asked["request"]["rho"]) - units(end["reply"]["charged"]) <= rounding:
             yield f"{job} paid {end['reply']['charged']}"
 
 
@@ -297,6 +340,7 @@ def late_job(record: Record) -> Cases:
 RULES: list[Callable[[Record], Cases]] = [
     *(unfinished, verdict, retry_differs, no_reason, wrong_access, held_wrongly, wrong_value, wrong_charge),
     *(wrong_balance, minority_granted, passed_the_vault, ended_wrongly, wrong_contest, late_hold, late_job),
+    *(id_reused, wrong_list),
 ]
 
 
@@ -360,6 +404,11 @@ def frauds(record: Record) -> Iterator[tuple[Callable[[Record], Cases], str, lis
     yield late_hold, "a hold of 31 s", [*events, *holds]
     waits = [one | {"method": "PUT", "status": 202, "sent": one["sent"] - ago} for ago in (303, 1)]
     yield late_job, "a wait of 302 s", [*waits, *events]
+    job, other = record.jobs[one["id"]], record.jobs[answer("seen")["id"]]
+    yield id_reused, "one ID pays twice", edited(lambda e: e is other, name=job["name"])
+    yield no_reason, "a false conflict", again(answer("linear"), status=409, text=CONFLICT)
+    page = {"event": "list", "user": job["user"], "names": [], "incomplete": False}
+    yield wrong_list, "a list with no paid job", again(page)
     yield verdict, "a failed audit", edited(lambda e: e["event"] == "verdict", code=1, said="doctored")
 
 
@@ -371,6 +420,22 @@ def summary(record: Record) -> Cases:
     replies = (json.loads(call["text"]) for call in record.of["call"] if call["status"] > 200)
     yield f"Reasons: {dict(Counter(reply.get('reason', {}).get('code') for reply in replies).most_common())}"
     yield f"Changes: { ({stream: len(changes) for stream, changes in record.streams.items()}) }"
+    bound = sum("-binds-" in record.jobs[job]["name"] for job in record.answers)
+    shared = {record.jobs[job]["name"] for job, others in record.namesakes.items() if others}
+    yield f"Answers under bound IDs: {bound}. IDs that were sent with several requests: {len(shared)}"
+    won = {record.jobs[job]["name"] for job in record.ends}
+    yield f"IDs that no request got: {len(shared - won)}"
+    warned = [page for page in record.of["list"] if page["incomplete"]]
+    short = sum(bool(_unlisted(record, page)) for page in warned)
+    yield f"Lists: {len(record.of['list'])}, of which {len(warned)} warned, and {short} lacked a paid job"
+    gap = max((b["sent"] - a["sent"] for a, b in itertools.pairwise(record.of["holds"])), default=0)
+    yield f"Holds seen: {len(hold_times(record))}. Longest gap between two readings: {gap:.0f} s"
+    away = [fault for fault in record.of["fault"] if fault["name"] in ("shard_away", "shard_stranded")]
+    vetoed = sum(
+        any(fault["began"] < first and first + 8 < last < fault["time"] - 8 for fault in away)
+        for first, last, _ in hold_times(record)
+    )
+    yield f"Holds that lasted over 8 s, and ended while a shard was still away: {vetoed}"
     yield f"Held loads: {sum(bool(e['held']) for e in record.of['sent'])}"
     yield f"Balances read: {len(record.of['balance'])}"
     yield f"Faults: {dict(Counter(fault['name'] for fault in record.of['fault']))}"

@@ -10,6 +10,7 @@ from typing import Any
 
 FAMILIES, CLONES, DAYS, DAYS_PER_YEAR = 1500, 20, 365, 50
 CAPS = {"exact": 10**6, "tight": 1}
+SINCE_1970 = 20454  # of the first day
 SOURCES = ("north", "south")
 _chance = random.Random(0)
 # Each visit's family and day, and the source that may send it. Days are counted from 2026-01-01.

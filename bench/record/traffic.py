@@ -90,6 +90,9 @@ class Traffic:
         for name in patients.CAPS:
             site.must("dataset", "create", self.write("schema.yaml", json.dumps(patients.schema(name))))
             site.must("dataset", "policy", name, "--reuse", "off")  # so a day's spend is a plain sum
+        days = ["--from", date(0), "--to", date(13)]
+        terms = ["--part=0.01", "--members=ann0", "--approval=1", "--ends=2d"]  # which wrong clocks pass
+        site.must("project", "create", "study", "--dataset", "exact", *days, *terms)
         site.must("source", "declare", "exact", *patients.SOURCES, "payer", "--ids", "shared")
         few = self.write("few.csv", patients.visits_file([[n, n, "S0", 1, True] for n in range(DAYS)]))
         site.must("load", "tight", few, "--table", "visits", "--from", date(0), "--to", date(DAYS - 1))
@@ -110,6 +113,7 @@ class Traffic:
             (self.poll, 1),
         ]
         steps += [(self.ask_gated, 0.4), (self.watch_balances, 0.7), (self.watch_holds, 1), (self.contest, 9)]
+        steps += [(self.ask_twins, 2), (self.misuse_id, 1), (self.list_jobs, 3)]
         for step, pause in steps:
             self.repeat(step, pause)
 
@@ -186,32 +190,37 @@ class Traffic:
         self.change("schema", "dataset", "update", file, sites=self.sites)
 
     def job(
-        self, user: str, question: str, first: int, last: int, dataset: str = "exact", **more: Any
+        self, user: str, question: str, days: range, dataset: str = "exact", name: str = "", **more: Any
     ) -> Job:
+        """`id` is the record's own. `name` is the ID that is sent: half are bound, as generated ones are."""
+        first, last = days[0], days[-1]
         sql = patients.QUESTIONS[question].replace("exact.", dataset + ".")
         body = {"sql": sql, "from": date(first), "to": date(last), "rho": 5, "daily": True} | more
         bound = hashlib.sha256(f"{date(first)}\n{date(last)}\n{sql}".encode()).hexdigest()[:16]
-        name = f"j{next(self._numbers)}-binds-{bound}"
-        job = {"user": user, "id": name, "dataset": dataset, "question": question, "request": body}
+        own = f"j{next(self._numbers)}"
+        job = {"user": user, "id": own, "dataset": dataset, "question": question, "request": body}
+        job |= {"name": name or random.choice([own, f"{own}-binds-{bound}"]), "shares_name": bool(name)}
         self.note("job", **job)
         self.jobs.append(job)
         return job
 
-    def draw(self, user: str, question: str = "") -> Job:
+    def draw(self, user: str, question: str = "", name: str = "") -> Job:
         question = question or random.choice(["sites"] * 8 + ["seen", *patients.SPANS] * 2 + [*patients.FITS])
         length = random.choice([120, 300] if question in patients.FITS else [0, 6, 6, 27, 90, 300])
         last = random.randrange(length, DAYS)
-        return self.job(user, question, 0 if question in patients.SPANS else last - length, last)
+        first = 0 if question in patients.SPANS else last - length
+        return self.job(user, question, range(first, last + 1), name=name)
 
     def call(self, method: str, job: Job, node: int = 0, wait: int = 0) -> str | None:
         node, sent = node or random.choice(self.site.nodes), time.time()
-        path = f"/v1/jobs/{job['id']}" + ("" if method == "DELETE" else f"?wait={wait}")
+        method = "PUT" if job["shares_name"] else method  # the others can't say which request they mean
+        path = f"/v1/jobs/{job['name']}" + ("" if method == "DELETE" else f"?wait={wait}")
         body = job["request"] if method == "PUT" else None
         status, text = self.site.call(method, path, self.tokens[job["user"]], body, node)
         self.note("call", id=job["id"], method=method, node=node, sent=sent, status=status, text=text)
-        state = final(status, text) or ("denied" if status == 403 else None)
+        state = final(status, text) or ("denied" if status in (403, 409) else None)
         if state:
-            job["ended"] = True
+            job["ended"] = state
             self.open.pop(job["id"], None)
         elif "ended" not in job:
             self.open[job["id"]] = job
@@ -235,6 +244,32 @@ class Traffic:
     def ask_only(self, node: int) -> None:
         self.call("PUT", self.draw("ann6"), node, wait=2)
 
+    def ask_twins(self, *nodes: int) -> None:
+        """Two requests race for one ID."""
+        name = f"twins{next(self._numbers)}"
+        jobs = [self.draw("ann6", question, name) for question in ("sites", "seen")]
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda job, node: self.call("PUT", job, node, wait=2), jobs, nodes or (0, 0)))
+
+    def misuse_id(self) -> None:
+        """Another request takes a self-chosen ID that has just been answered."""
+        answered = [job for job in self.jobs[-200:] if job.get("ended") == "answered"]
+        if unbound := [job for job in answered if job["name"] == job["id"] and job["question"] == "sites"]:
+            first = random.choice(unbound)
+            first["shares_name"] = True
+            self.call("PUT", self.draw(first["user"], "seen", first["name"]))
+
+    def list_jobs(self) -> None:
+        """This analyst's jobs fit on one page."""
+        if sum(job["user"] == "ann7" for job in self.jobs) < 190:
+            self.call("PUT", self.draw("ann7", "sites"), wait=2)
+        sent = time.time()
+        status, text = self.site.call("GET", "/v1/jobs?limit=200", self.tokens["ann7"])
+        if status == 200:
+            page = json.loads(text)
+            names = [job["id"] for job in page["jobs"] or []]
+            self.note("list", user="ann7", sent=sent, names=names, incomplete=bool(page.get("incomplete")))
+
     def poll(self) -> None:
         jobs = list(self.open.values())
         with ThreadPoolExecutor(8) as pool:
@@ -242,7 +277,8 @@ class Traffic:
 
     def _rivals(self, first: int, **more: Any) -> list[Job]:
         rho = 0.3 / patients.DAYS_PER_YEAR
-        return [self.job(f"ann{n}", "sites", first, first + 13, "tight", rho=rho, **more) for n in range(4)]
+        days = range(first, first + 14)
+        return [self.job(f"ann{n}", "sites", days, "tight", rho=rho, **more) for n in range(4)]
 
     def queue_rivals(self, **more: Any) -> tuple[int, list[Job]]:
         """Four jobs each want 30% of two locked weeks, so three can run once those are unlocked."""
