@@ -112,9 +112,12 @@ def no_reason(record: Record) -> Cases:
 
 
 def hold_outlived(record: Record) -> Cases:
-    """A hold has 30 seconds, from the end of any fault that took a majority or the vault."""
+    """A hold has 30 seconds, from the end of any major fault but a split, in which vetoes end it."""
+    episodes = [
+        e for e in record.of("episode") if "two_stores_away" in e["names"] or "split" not in e["names"]
+    ]
     for seen in record.of("holds"):
-        major = [e for e in record.of("episode") if not e["minor"] and e["began"] < seen["time"]]
+        major = [e for e in episodes if not e["minor"] and e["began"] < seen["time"]]
         for hold in seen["holds"]:
             since = datetime.datetime.fromisoformat(hold["since"]).timestamp()
             if seen["sent"] - max([since] + [episode["mended"] for episode in major]) > 30:

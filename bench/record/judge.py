@@ -135,8 +135,9 @@ def no_reason(record: Record) -> Cases:
                 yield str(call)
 
 
-def id_reused(record: Record) -> Cases:
-    """Of the requests under one ID, only one is ever queued or answered."""
+def _taken_twice(record: Record) -> Iterator[tuple[bool, str]]:
+    """Each ID under which two requests were queued or answered, and whether the README lists that case."""
+    splits = [fault["detail"] for fault in record.of["fault"] if fault["name"] == "split"]
     taken = {}
     for job, calls in record.calls.items():
         if times := [call["time"] for call in calls if call["status"] in (200, 202)]:
@@ -145,7 +146,15 @@ def id_reused(record: Record) -> Cases:
         for other in record.namesakes[job]:
             if taken.get(other, moment) < moment:
                 since = min(record.sent(job), record.sent(other))
-                yield f"{job} and {other} both have {record.jobs[job]['name']} {record.during(since, moment)}"
+                is_known = record.allowance != "none" and all(
+                    any(fault["from"] < moment and since < fault["to"] for fault in faults)
+                    for faults in (splits, record.outages())
+                )
+                yield is_known, f"{job} and {other} have one ID {record.during(since, moment)}"
+
+
+def id_reused(record: Record) -> Cases:
+    return (case for is_known, case in _taken_twice(record) if not is_known)
 
 
 def _unlisted(record: Record, page: Event) -> list[str]:
@@ -405,7 +414,8 @@ def frauds(record: Record) -> Iterator[tuple[Callable[[Record], Cases], str, lis
     waits = [one | {"method": "PUT", "status": 202, "sent": one["sent"] - ago} for ago in (303, 1)]
     yield late_job, "a wait of 302 s", [*waits, *events]
     job, other = record.jobs[one["id"]], record.jobs[answer("seen")["id"]]
-    yield id_reused, "one ID pays twice", edited(lambda e: e is other, name=job["name"])
+    twice = edited(lambda e: e is other, name=job["name"])
+    yield id_reused, "one ID pays twice", [event for event in twice if event.get("name") not in OUTAGES]
     yield no_reason, "a false conflict", again(answer("linear"), status=409, text=CONFLICT)
     page = {"event": "list", "user": job["user"], "names": [], "incomplete": False}
     yield wrong_list, "a list with no paid job", again(page)
@@ -425,6 +435,8 @@ def summary(record: Record) -> Cases:
     yield f"Answers under bound IDs: {bound}. IDs that were sent with several requests: {len(shared)}"
     won = {record.jobs[job]["name"] for job in record.ends}
     yield f"IDs that no request got: {len(shared - won)}"
+    twice = sum(is_known for is_known, _ in _taken_twice(record))
+    yield f"IDs that two sides took in an outage with an allowance, which is a known issue: {twice}"
     warned = [page for page in record.of["list"] if page["incomplete"]]
     short = sum(bool(_unlisted(record, page)) for page in warned)
     yield f"Lists: {len(record.of['list'])}, of which {len(warned)} warned, and {short} lacked a paid job"
