@@ -1,47 +1,77 @@
 # The check of 0.7.0 from outside
 
-A tester who wrote none of the code recorded clients' requests under faults, and checked the record against the promises. It adds what [the last check](outside-check-of-0.6.0.md) left out.
-**It ran at 2a3c9f8f, before [vetoes](vetoes.md), [intents](intents.md) and the later fixes, so it must be run again.**
+Two testers who wrote none of the product recorded clients' requests under faults, and checked the record against the promises. The first wrote `bench/record`, for what [the last check](outside-check-of-0.6.0.md) left out.
+The second reviewed both checkers, added traffic and faults for [vetoes](vetoes.md) and [intents](intents.md), and made the runs below.
 
 ## Running it
 
-As root, with `minio` and a Python with psycopg2 on `PATH`:
+As root, with `minio` and a Python with psycopg2 on `PATH`, run these two lines side by side:
 
-    bench/record/run            # three rounds, one after another: about 40 minutes on four cores
-    bench/record/run unlocked   # only the rounds that you name
+    PORT=3000 bench/record/run none fraction
+    PORT=3400 bench/record/run unlocked; bench/outside/run --port 3900 --seconds 120
 
-It builds the checkout, unless `RATION_BIN` names a program. It takes 350 ports from `PORT`, 7 GB of memory and 2 GB of disk. It exits with 1 if a rule broke, or if the checker missed a doctored record.
+That takes about 25 minutes on four cores, 11 GB of memory and 4 GB of disk. Each command builds the checkout, and exits with 1 if a rule broke or the checker missed a doctored record.
 Clocks are moved in each node's own copy of the kernel's `clock_gettime`, on x86-64 Linux. Elsewhere, give `deep.py` the option `--without clocks`.
 
-| Round, on 12 nodes and 12 shards | Besides random faults |
+| Round of `bench/record`, on 12 nodes and 12 shards | Besides random faults |
 |---|---|
-| `none` | Nodes are replaced. A shard, and then the vault, is away for 40 s. |
+| `none` | A shard logs charges that it can't ship, and falls silent for 40 s. Shards lose two disks, and are restored under load. Nodes are replaced. |
 | `unlocked` | With that allowance, the vault is away for 320 s. |
-| `fraction` | With an allowance of 0.002, nodes are replaced, and the vault is twice away for 40 s. |
+| `fraction` | With an allowance of 0.002, the vault is twice away, once in a partition. Nodes are replaced. |
 
-The faults are kills, pauses, partitions, power cuts that drop unsynced writes, jumps of the date, and outages of the vault. Each round ends with both verifiers, the loss of every disk, a restore, and both verifiers again.
+The random faults are kills, pauses, partitions, power cuts that drop unsynced writes, jumps of the date, and a slow or absent vault. Each round ends with both verifiers, the loss of every disk, a restore, and both verifiers again.
+The traffic has access rules, sources and held loads, spans, updates of a schema, three regressions whose values are checked, and jobs that wait five minutes for budget.
+Half of the IDs are self-chosen, and half are bound as generated ones are. Pairs of requests race for one ID, also across a partition. No clock of promises 2 and 5 is stopped.
 
-**It stops no clock of promises 2 and 5,** as `bench/outside` does. So `late_hold` also reports [the known cases](../README.md#jobs-that-wait), and names the faults beside each.
+`bench/outside` has six nodes, four shards and three stores. It adds PostgreSQL's protocol, free answers, projects, wide charges, views, erasures, merges and rollbacks.
+
+## The runs
+
+Every run is listed. Two or three ran at once on four cores, so nodes were often starved, and paid for only a few jobs a second.
+
+| Commit | Round | Answers | Identical retries | Result |
+|---|---|---|---|---|
+| e5bbedae | `none`, with the first tester's traffic | 1,045 | 2,524 | No rule broken |
+| e5bbedae | `bench/outside`, seed 11, with bound IDs only | 3,392 | 11,348 | No rule broken |
+| e5bbedae | `none` | 925 | 2,106 | 10 IDs that no request got |
+| e5bbedae | `unlocked` | 1,373 | 3,056 | 21 IDs that two requests got, and 1 that none got |
+| e5bbedae | `fraction` | 1,214 | 2,629 | 5 IDs that two requests got |
+| 393ba15a | `bench/outside`, seed 12 | 1,298 | 4,113 | No rule broken |
+| 393ba15a | `bench/outside`, seed 13, with partitions of 40 s | 1,144 | 3,448 | No rule broken |
+| 393ba15a | The recorder and checker of 0.6.0's testers, unchanged, on 10 shards | 986 | Not counted | No rule broken |
+| 393ba15a | `none` | 1,203 | 454 | **Did not finish,** so it has no audit and no restore. 9 IDs that no request got |
+
+The unfinished round was the harness's fault. Its nodes' `peers` name a node before it is added, so a `cluster add` that was repeated after a pause was refused for good. The harness now removes such a node, but no run has taken that path.
+
+Each finished round of `bench/record` also doctored its record in 26 ways (23 in the first), and each of `bench/outside` in 44 (42 in the first). The rules caught all.
 
 ## What it found
 
-| Checked, in four rounds | Count |
-|---|---|
-| Answers, of which regressions | 5,329; 833 |
-| Identical retries | 12,892 |
-| Held loads; changes of access | 56; 78 |
-| Jobs that waited over five minutes for budget | 49 |
-| Nodes replaced; power cuts of all nodes | 8; 5 |
-| Kinds of doctored record, all caught | 23 |
+No run had a day over its cap, a lost or doubled charge, a retry with other bytes, a wrong value, a lost load or an answer without access.
+The longest hold was seen for 16 s. The longest wait of a job that fitted was 272 s, through a row of faults that kept taking its home's majority.
 
-- [One wrong clock ended a project.](bugs/wrong-clock-ends-a-project.md)
-- One job's holds lasted 44 s while its home had no majority, which vetoes have since mended.
-- The longest wait of a job that fitted was 101 s.
-- A round of `bench/outside` with 4,032 jobs broke two rules that were too strict. A fit pays up to 9 × 10⁻¹² less than it asked, and an empty node refuses a sign-in before a restore. The tester judged both harmless, and the rules now allow them.
+- **Two requests got one ID** only in a partition during an outage of the vault, with an allowance. That is [a known issue](../README.md#analysts-budget-and-interests). With no allowance it never happened.
+- **Two requests that raced for an ID in a fault could both get 409 for good,** which [is known](bugs/id-names-two-requests.md) and costs nothing. The message still says that the other request has an answer.
+- **A list of jobs left out a paid job twice, in a partition, and later showed it twice.** All three lists warned that they were incomplete. The job had a self-chosen ID, and the vault was up. This was not traced.
+- The first tester, at 2a3c9f8f, found that [one wrong clock ended a project](bugs/wrong-clock-ends-a-project.md), and saw a hold of 44 s. Neither came back.
+
+## Rules that were loosened
+
+| The rule let pass | Verdict |
+|---|---|
+| Any job that paid up to 20 or 100 last digits less than it asked | Too wide. Only regressions do, by 8 or 9, and only they now may. |
+| Any sign-in that was refused with `catalog_stale` | Too wide. It now passes only during a fault. |
+| Any hold during a partition | Out of date since vetoes, and removed |
+| Refusals of jobs that might have a wide charge | Wrong, and `waits.py` had already replaced it |
+| A restore with `--without-store`, if its episode had lost a store | Right, since the manual demands it. But such a restore does not test that flag's own risk. |
+| An answer that ignores loads of other days and tables | Right: those can't change it. |
+| A wait under the huge cap is judged without looking at what is unlocked | Stricter, in fact |
+| The two known cases of IDs above, after they had fired | Each passes only with its stated faults, and the summary counts them. |
 
 ## What it does not check
 
 - **No record of replies can show** privacy, timing, encryption or speed at scale.
 - **A round is too short for** fairness over hourly steps, and for the scrubs.
-- **It has no traffic for** sign-on, expiring tokens, files, OMOP, the limits on a patient, a new year's spans, retiring, buying shared tables, the clients or overload.
+- **It has no traffic for** sign-on, expiring tokens, files, OMOP, the limits on a patient, a new year's spans, retiring, buying shared tables, the clients or overload. Only PostgreSQL's queries have IDs that Ration itself generated.
 - **It has no fault for** clusters with no vault, upgrades, spares, or full and slow disks. Its restores with an allowance follow a calm end, so they forget no answered job.
+- **Holds are read once a second, but faults left gaps of up to 20 s.** So a hold of 31 s could be missed. Only a few holds ended while their home was away, and nothing shows whether a charge was voided.

@@ -225,7 +225,18 @@ class Faults:
             return
         old = self.chance.choice(site.nodes)
         site.zones[new] = site.zones[old]
-        traffic.insist("cluster", "add", "--dir", site.folder / "cluster", site.host(new))
+
+        def is_entered() -> bool:
+            status, text = site.call("GET", "/v1/status")
+            return status == 200 and any(node["id"] == new for node in json.loads(text)["nodes"])
+
+        words = ["cluster", "add", "--dir", site.folder / "cluster", site.host(new)]
+        if not traffic.insist(*words, done=is_entered)[
+            0
+        ]:  # our `peers` name it already, so a repeat is refused
+            traffic.insist("cluster", "drain", new)
+            traffic.insist("cluster", "remove", new, "--wait", "2m")
+            return
         with site.lock:
             site.install(new)
             site.start(new)
