@@ -148,13 +148,15 @@ func (d *Dataset) Unshare() { d.Loads, d.daysAfter = slices.Clone(d.Loads), slic
 type dayIndex struct {
 	Oldest, Newest day.Day // meaningless unless HasDays
 	// Retired is the last of the days that can never be read or loaded again, or nil.
-	Retired     *day.Day
-	hasDays     bool
-	days        pages[dayPage]
-	nights      map[int][]night // by table
-	feeds       []*feed
-	feedNumbers map[feedName]int
-	expected    *expectations // nil if nothing ever was
+	Retired *day.Day
+	// LastNewSender is the version of the last load that may have brought a sender's first rows of a table.
+	LastNewSender uint64
+	hasDays       bool
+	days          pages[dayPage]
+	nights        map[int][]night // by table
+	feeds         []*feed
+	feedNumbers   map[feedName]int
+	expected      *expectations // nil if nothing ever was
 }
 
 // eachDay visits the loaded days of a range, in order.

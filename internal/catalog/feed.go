@@ -216,6 +216,9 @@ func (d *dayIndex) recordFeedDays(load Load, sender uint32, tallies []trim.Tally
 			days = days.Intersect(f.days.extent())
 		}
 		mayHaveRows := index == own && (f.mayHaveRows || load.Kind != bucket.Delete)
+		if mayHaveRows && !f.mayHaveRows {
+			d.LastNewSender = load.Version
+		}
 		d.feeds[index] = &feed{feedName: f.feedName, mayHaveRows: mayHaveRows, finalDay: f.finalDayAfter(&load), days: f.days.rewritten(days, func(old *[]byte, within day.Range) *[]byte {
 			encodings := splitFeedPage(old)
 			for of := within.First; of <= within.Last; of++ {

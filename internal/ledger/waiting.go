@@ -23,10 +23,14 @@ type Staleness struct {
 	NoReserve bool
 	// MayBeUnready says that its days lack something which it may need: a source's spans, or slabs.
 	MayBeUnready bool
+	// SharedKeys says that a table's key, which it may take for one patient's, has ceased to be that.
+	SharedKeys bool
 }
 
 // ComesWithLoads reports whether there is a reason that a load can bring after the job was checked.
-func (s Staleness) ComesWithLoads() bool { return s.FewerValues || s.NoReserve || s.MayBeUnready }
+func (s Staleness) ComesWithLoads() bool {
+	return s.FewerValues || s.NoReserve || s.MayBeUnready || s.SharedKeys
+}
 
 // A Finding is a node's answer to its home's check of a waiting job.
 type Finding int

@@ -54,7 +54,7 @@ type Plan struct {
 	Searches []Search
 	// Fingerprint is what release 0.3.0 would file its answer under. It is used only if there are no Searches.
 	Fingerprint [32]byte
-	// TrustedKeys has the tables whose key's values are each taken to be one patient's, which holds only within a source.
+	// TrustedKeys has the tables whose key's values are each taken to be one patient's, which holds only within a source, unless the key is global.
 	TrustedKeys []*schema.Schema
 	// Notes tell the analyst what may surprise them.
 	Notes []string

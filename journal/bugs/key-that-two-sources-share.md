@@ -24,6 +24,6 @@ Only sampler 6 names those tables, so nothing is refused until every node is upg
 
 **Cost.** Such a dataset's steward must add that setting, or its analysts must name the patient too. Imported ATLAS cohorts always do.
 
-**Left.** Like `overlap: false`, the setting is the steward's word. And a job that waits for budget while the table's second sender first loads still runs, since stopping it would take planning every waiting job again after each load.
+**Left.** Like `overlap: false`, the setting is the steward's word. A job that was already waiting [was mended later](waiting-job-counts-a-shared-key-twice.md).
 
 **Test.** `test/known/mended/key-that-two-sources-share-counts-twice.py` counted 400 without the fix. `old-count-of-a-key-keeps-its-answer.py` retries a job of 0.6.0, over HTTP and in psql.

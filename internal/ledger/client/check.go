@@ -27,7 +27,7 @@ func (e *environment) Staleness(job *pb.Job, dataVersion uint64) ledger.Stalenes
 	if worker == nil {
 		return ledger.Staleness{} // without one, Pin lets no waiting job be charged
 	}
-	return worker.Staleness(job.Sampler, job.Claim.Dataset, job.Claim.Days(), pb.RevisionIn(job.Plan), dataVersion)
+	return worker.Staleness(job.Sampler, job.Claim.Dataset, job.Claim.Days(), pb.RevisionIn(job.Plan), job.DataVersion, dataVersion)
 }
 
 func (e *environment) Check(asked *leader.Question) ledger.Finding {

@@ -49,8 +49,9 @@ type Worker interface {
 	CanRead(answer StoredAnswer) (bool, error)
 	// CanScan reports, without blocking, whether each of some days has a copy that this node or another can reach.
 	CanScan(dataset *catalog.Dataset, days day.Range) bool
-	// Staleness says, without blocking, why a waiting job of a sampler and a revision must be planned again before it is tried on a version of its data.
-	Staleness(sampler, dataset uint32, days day.Range, revision, dataVersion uint64) ledger.Staleness
+	// Staleness says, without blocking, why a waiting job of a sampler and a revision, which was submitted on one version of its data,
+	// must be planned again before it is tried on another.
+	Staleness(sampler, dataset uint32, days day.Range, revision, submittedOn, dataVersion uint64) ledger.Staleness
 	// Check answers a home's question about a waiting job. It may block.
 	Check(question Question) ledger.Finding
 	// Advanced reports, without blocking, whether any scan on this node has made progress since the last call.

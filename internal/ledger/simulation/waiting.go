@@ -128,7 +128,7 @@ func (j *job) asConnection() context.Context {
 }
 
 // Staleness finds the job by its sampler, which is the number of its submission.
-func (w worker) Staleness(sampler, _ uint32, _ day.Range, _, _ uint64) ledger.Staleness {
+func (w worker) Staleness(sampler, _ uint32, _ day.Range, _, _, _ uint64) ledger.Staleness {
 	return ledger.Staleness{FewerValues: w.submissions[sampler].job.isStale}
 }
 

@@ -11,7 +11,7 @@ import (
 
 // A load stops if patients share the values of an id that is not declared as shared. But it sees only its own rows, and release 0.6.0
 // did not look. So an answer says when it rests on an ID's belonging to one patient, unless it is its own table's key.
-// A key is unique only within each source, unless it is global. So the plan names it, and is refused if its table has several senders.
+// A key is unique only within each source, unless it is global. So the plan names it, and is refused while its table has several senders and it is not.
 
 const trustedNote = "Each %s is taken to belong to one patient, as the schema says. One that several patients have counts as several."
 
@@ -33,7 +33,7 @@ func (l *lowering) noteTrustedID(id *tree.Expr) (refers bool) {
 				column.Of.Table.Name, column.Name, l.dataset.Unit.Column)
 		case slices.ContainsFunc(l.dataset.Tables, hasKey(column.Name)):
 			for _, table := range l.dataset.Tables {
-				if hasKey(column.Name)(table) && !table.Columns[table.Index(column.Name)].Global && l.rules.Has(expr.Sampler070) && !slices.Contains(l.trustedKeys, table) {
+				if hasKey(column.Name)(table) && l.rules.Has(expr.Sampler070) && !slices.Contains(l.trustedKeys, table) {
 					l.trustedKeys = append(l.trustedKeys, table)
 				}
 			}

@@ -216,7 +216,8 @@ func reasonFor(stored *client.Job, dataset *catalog.Dataset) *apitypes.Reason {
 		}
 		if stored.Obstacle.Outdated {
 			return &apitypes.Reason{Code: "cancelled", Message: "The job waited through an upgrade of the nodes or its dataset, after which its query is refused or has another price, " +
-				"or its days were loaded again after a column that it reads had gained values, or no node has the memory for it any more. Nothing was charged. Send it again with a new ID."}
+				"or its days were loaded again after a column that it reads had gained values, or a table whose key it goes by gained a second sender, " +
+				"or no node has the memory for it any more. Nothing was charged. Send it again with a new ID."}
 		}
 		if stored.Revoked {
 			return &apitypes.Reason{Code: "cancelled", Message: whyWithdrawn(stored, dataset) + " Nothing was charged."}

@@ -37,13 +37,14 @@ func newestSampler(view *catalog.View) uint32 {
 
 // Staleness also counts values that no load has brought yet, since answers are then filed under other names.
 // It takes the job to lack some while this node's catalog is too old to tell.
-func (w worker) Staleness(sampler, id uint32, days day.Range, revision, dataVersion uint64) ledger.Staleness {
+func (w worker) Staleness(sampler, id uint32, days day.Range, revision, submittedOn, dataVersion uint64) ledger.Staleness {
 	stale, view := ledger.Staleness{OlderSampler: sampler < query.Sampler, FewerValues: true}, w.Catalog.View()
 	if dataset := view.DatasetByID(id); view.Version >= dataVersion && dataset != nil {
 		planned := dataset.SchemaAt(revision)
 		stale.FewerValues = dataset.Revision > revision && planned != nil && query.HasMoreValues(planned, dataset.Schema)
 		stale.NoReserve = dataset.Revision > revision && planned != nil && lacksReserve(planned, dataset.Schema)
 		stale.MayBeUnready = dataset.LacksSomeSpans(days) || w.Rows.FailsSlabs(id, days)
+		stale.SharedKeys = hasNewlySharedKey(dataset, planned, submittedOn < min(dataVersion, dataset.LastNewSender))
 	}
 	return stale
 }
@@ -107,6 +108,9 @@ func replanWaiting(view *catalog.View, job *client.Request, dataVersion uint64) 
 	}
 	if plan.IsOutdated() {
 		return nil, nil // it waits until every node has the sampler that is right for it
+	}
+	if refusal := checkKeys(view.DatasetByID(job.Dataset), plan); refusal != nil {
+		return nil, refusal
 	}
 	for table := range dataset.Schema.Tables { // also one that the plan skips, since none of its own values would count
 		loaded := view.DatasetByID(job.Dataset).RevisionOfRows(table, priced.Days, dataVersion)
