@@ -319,7 +319,7 @@ func TestOutages(t *testing.T) {
 			case !isJob || !strings.HasSuffix(id, "-1"):
 				g.node.ServeHTTP(w, r)
 			case r.Method == "GET":
-				replyWith(http.StatusServiceUnavailable, `{"state":"unavailable","reason":{"code":"finishing","message":"Finishing."}}`)(w, r)
+				replyWith(http.StatusServiceUnavailable, `{"state":"unavailable","reason":{"code":"answer_unavailable","message":"No copy."}}`)(w, r)
 			default:
 				replyWith(http.StatusGone, `{"id":"`+id+`","state":"abandoned"}`)(w, r)
 			}
@@ -330,6 +330,22 @@ func TestOutages(t *testing.T) {
 		f.wantJobs()
 		f.run()
 		f.expect("#answer", "Charged")
+	})
+
+	run("keeps-an-earlier-job-whose-charge-is-taken-back", func(f *form, g *gateway) {
+		f.leaveAJobWaiting()
+		id := strings.Fields(f.text("#waiting h2"))[1]
+		g.failPath("/v1/jobs/"+id, replyWith(http.StatusServiceUnavailable, `{"state":"unavailable","reason":{"code":"finishing","message":"Finishing."}}`))
+		f.set("#amount", "0.8")
+		f.expect("#price", "ρ = 0.8", "Buy nothing")
+		if price := f.text("#price"); strings.Contains(price, "got already") {
+			f.t.Errorf("the price says: %s", price)
+		}
+		f.run()
+		f.await(`/on the way|no answer after all/.test(document.querySelector("#result").innerText)`)
+		g.mend()
+		f.wantJobs(client.Waiting)
+		f.expect("#waiting", id)
 	})
 
 	run("prices-behind-a-balancer-with-a-node-cut-off", func(f *form, g *gateway) {

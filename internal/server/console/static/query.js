@@ -12,7 +12,7 @@ import { numberField, readNumber } from "./numbers.js";
 import { describeDataset, tablesOf } from "./schema.js";
 import { priceFacts } from "./price.js";
 import { projectChoice } from "./projects.js";
-import { sameBody, standingOf, withdraw } from "./replace.js";
+import { isCharged, sameBody, standingOf, withdraw } from "./replace.js";
 import { askLedger, cancelJob, isDenial } from "./verdict.js";
 import { recall, remember, seen } from "./work.js";
 
@@ -182,15 +182,16 @@ export async function queryPage({ argument, handed, signal }) {
       const unseen = now.earlier.filter(({ id }) => !earlier.some((job) => job.id === id));
       if (unseen.length > 0) throw new Error(`Nothing was sent, since ${describeJobs(unseen)} asks the same. See the price, and choose Run again.`);
       await confirmPrice();
-      const { answered, cancelled } = await withdraw(replacing ? earlier : [], current);
+      const { answered, charged, cancelled } = await withdraw(replacing ? earlier : [], current);
+      const kept = answered ?? charged;
       fill(replaced,
         cancelled.length > 0 && notice("info", `Cancelled ${describeJobs(cancelled)}, at no charge.`),
         answered && notice("info", `Your earlier job had been answered already, for the data as it was then, so nothing more was bought. Here is its answer.${warnOfAccuracy(answered, body)}`));
-      if (replacing && earlier.some(isAnswered) && !answered) {
+      if (replacing && earlier.some(isAnswered) && !kept) {
         throw new Error("Nothing was sent, since your earlier job has no answer after all. See the price, and choose Run again.");
       }
-      remember({ latest: { id: (answered ?? now).id, body, views: quote.views_digest, delivered: answered !== undefined }, draft: Object.assign(draft, { insteadOf: undefined }) });
-      showLatest(current, answered ? undefined : atPrice(body));
+      remember({ latest: { id: (kept ?? now).id, body, views: quote.views_digest, delivered: kept !== undefined }, draft: Object.assign(draft, { insteadOf: undefined }) });
+      showLatest(current, kept ? undefined : atPrice(body));
     } catch (error) {
       showFailure(result)(error);
       if (!current.aborted) requote();
@@ -281,9 +282,10 @@ function warnOfAccuracy({ asked }, body) {
 }
 
 function describeReplacing(jobs, body) {
-  const [answered, unended] = [jobs.findLast(isAnswered), jobs.filter((job) => !isAnswered(job))];
-  if (!answered) return `Cancel ${describeJobs(unended)} first, so that this question is paid for once.`;
-  return `Buy nothing, and show the answer that ${describeJobs([answered])} got already, for the data as it was then.${warnOfAccuracy(answered, body)}${unended.length > 0 ? ` Cancel ${describeJobs(unended)}.` : ""}`;
+  const [kept, unended] = [jobs.findLast(isAnswered) ?? jobs.findLast(isCharged), jobs.filter((job) => !isAnswered(job) && !isCharged(job))];
+  if (!kept) return `Cancel ${describeJobs(unended)} first, so that this question is paid for once.`;
+  const instead = isCharged(kept) ? `wait for ${describeJobs([kept])}, which is running` : `show the answer that ${describeJobs([kept])} got already, for the data as it was then`;
+  return `Buy nothing, and ${instead}.${warnOfAccuracy(kept, body)}${unended.length > 0 ? ` Cancel ${describeJobs(unended)}.` : ""}`;
 }
 
 function choice(id, titles) {

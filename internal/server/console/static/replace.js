@@ -33,7 +33,8 @@ async function walk(sql, days, views, signal) {
     const id = `${series}-${number}`;
     const { state, withheld, receipt } = await askLedger("GET", id, { signal }).catch((error) => {
       const code = error.reason?.code;
-      if (code === "finishing" || code === "answer_unavailable") return { state: "answered" };
+      if (code === "finishing") return { state: "charged" };
+      if (code === "answer_unavailable") return { state: "answered" };
       if (code === "unknown_job") return { state: "free" };
       if (error.status === 503) return { state: "unsure" };
       throw error;
@@ -60,7 +61,7 @@ async function waiting(sql, days, signal) {
   return jobs;
 }
 
-// standingOf returns the ID for a new job about some days, and the earlier jobs with its question that wait or were
+// standingOf returns the ID for a new job about some days, and the earlier jobs with its question that wait, are charged, or were
 // answered unseen. insteadOf, if given, has the days that these were offered for. onItsWay is the ID of a job that may yet arrive.
 // views is the digest of the definitions that the query reads, since others make it another question.
 export async function standingOf(sql, days, { views, insteadOf, onItsWay, signal }) {
@@ -69,15 +70,18 @@ export async function standingOf(sql, days, { views, insteadOf, onItsWay, signal
     return { ...next, days, listed };
   }));
   const [{ id, unsure }, replaced] = found;
-  const jobs = found.flatMap(({ last, listed }) => [...listed, last]).filter((job) => ["waiting", "answered"].includes(job?.state));
+  const jobs = found.flatMap(({ last, listed }) => [...listed, last]).filter((job) => ["waiting", "charged", "answered"].includes(job?.state));
   if (replaced && replaced.id === onItsWay && replaced.id !== id) jobs.push({ id: onItsWay, ...replaced.days });
   return { id, unsure, earlier: [...new Map(jobs.map((job) => [job.id, job])).values()] };
 }
 
-// withdraw cancels jobs, also any that are still on their way, and tells which was answered first.
+// A charged job has no answer yet, and waits again if its charge is taken back.
+export const isCharged = (job) => job.state === "charged";
+
+// withdraw cancels jobs, also any that are still on their way, and tells which was answered first. It keeps those that were charged.
 export async function withdraw(jobs, signal) {
-  const outcome = { cancelled: [] };
-  for (const job of jobs) {
+  const outcome = { cancelled: [], charged: jobs.findLast(isCharged) };
+  for (const job of jobs.filter((job) => !isCharged(job))) {
     const { state, receipt } = await askLedger("DELETE", job.id, { signal }).catch((error) => {
       signal.throwIfAborted();
       throw new Error(`No new job was sent, since the outcome of your earlier job ${job.id} is unknown. ${error.message}`);
