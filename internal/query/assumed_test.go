@@ -261,8 +261,9 @@ func TestArithmeticOnTotalsWithNoNoiseKeepsEveryDigit(t *testing.T) {
 	rows := rowsOf(dataset, "1,3900000001,true", "2,3900000002,true", "3,3900000004,false", "4,3000000000,false")
 	const byGroup = " FROM (SELECT g, SUM(a)::numeric s FROM t GROUP BY 1) u"
 	for sql, want := range map[string]float64{
-		"SELECT SUM(a)::numeric * SUM(a) - (SUM(a) - 1)::numeric * (SUM(a) + 1) FROM t":                 1,
-		"SELECT COUNT(*) FROM t HAVING SUM(a)::numeric * SUM(a) > (SUM(a) - 1)::numeric * (SUM(a) + 1)": 4,
+		"SELECT SUM(a)::numeric * SUM(a) - (SUM(a) - 1)::numeric * (SUM(a) + 1) FROM t":                                        1,
+		"SELECT COUNT(*) FROM t HAVING SUM(a)::numeric * SUM(a) > (SUM(a) - 1)::numeric * (SUM(a) + 1)":                        4,
+		"SELECT MAX(d) FROM (SELECT g, SUM(a)::numeric * SUM(a) - (SUM(a) - 1)::numeric * (SUM(a) + 1) d FROM t GROUP BY 1) u": 1,
 		"SELECT MAX(s * s % 10)" + byGroup:                                                      9,
 		"SELECT SUM(s * s) - SUM((s - 1) * (s + 1))" + byGroup:                                  2,
 		"SELECT MIN(s) FROM (SELECT MAX(s) s" + byGroup + ") v WHERE s * s > (s - 1) * (s + 1)": 7800000003,

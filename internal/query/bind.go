@@ -208,8 +208,12 @@ func (b *selectBinder) bindsWhole(n *expr.Node) {
 
 // grouped makes n read the keys in place of the columns.
 func (b *selectBinder) grouped(n *expr.Node, keys []*expr.Node) *expr.Node {
-	if n.MovesDateBy(func(part *expr.Node) bool { return part.Reads >= b.FirstSlot() }) { // a total can take it past the year 9999
+	isTotal := func(part *expr.Node) bool { return part.Reads >= b.FirstSlot() }
+	if n.MovesDateBy(isTotal) { // a total can take it past the year 9999
 		b.rules.ChangedIn(expr.Sampler060)
+	}
+	if n.ComputesWith(isTotal) && buysAny(b.Schema.Cap, leastNoises) {
+		b.rules.ChangedIn(expr.Sampler070)
 	}
 	b.bindsWhole(n)
 	b.spend(n, n.Size*max(1, len(keys)))

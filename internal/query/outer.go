@@ -194,6 +194,9 @@ func combine(statement *Statement, parts []*Plan) *Plan {
 	if p.rules.Inherit(outer.Rules); outer.AddsNoise {
 		p.rules.ChangedIn(expr.Sampler050)
 	}
+	if outer.Computes && buysAny(p.table.Cap, leastOuterNoises) {
+		p.rules.ChangedIn(expr.Sampler070)
+	}
 	if outer.ReadsAcrossRows {
 		p.Notes = append(p.Notes, acrossRowsNote)
 	}

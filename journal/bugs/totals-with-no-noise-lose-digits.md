@@ -9,7 +9,7 @@
 **Fix.** Under sampler 6, an expression whose totals all have intervals of no width is evaluated with every digit, by the code that already checks expressions of rows. An outer `SUM` of such values adds them exactly.
 Refusing was the other option, but a total has no known size, so that would take every product of two totals.
 
-**Left.** Only the noise decides whether an answer was affected, and a fingerprint doesn't know it. So an answer of 0.6.0 that had no noise at all can still be reused. Ending that would end the reuse of every ratio.
+**Left.** The reuse of 0.6.0's answers [was ended later](answer-that-lost-digits-is-reused.md).
 Floats, means and the results of functions such as `SQRT` keep a float's digits.
 
 **Test.** `TestArithmeticOnTotalsWithNoNoiseKeepsEveryDigit` in `internal/query`.

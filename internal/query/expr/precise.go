@@ -59,6 +59,14 @@ func (n *Node) Exactly(variables []Range) (Value, bool) {
 	return n.bound(variables, &Doubt{ofTotals: true}).Single()
 }
 
+// ComputesWith reports whether n reads one of some variables, and has arithmetic that Exactly could give more digits than Eval.
+func (n *Node) ComputesWith(isOneOf func(*Node) bool) bool {
+	isArithmetic := func(part *Node) bool {
+		return part.Op == Apply && part.Type.IsNumber() && part.Type != Float && !part.IsChoice() && part.Find(isOneOf) != nil
+	}
+	return n.Find(isOneOf) != nil && n.Find(isArithmetic) != nil
+}
+
 // AddExactly is Add that keeps every digit of two fractions or long numbers.
 func AddExactly(a, b Value) Value {
 	sum := Add(a, b)

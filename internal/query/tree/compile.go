@@ -21,6 +21,7 @@ type compiler struct {
 
 	isOuter   bool // see Query.Compile
 	addsNoise bool // see Program
+	computes  bool // see Program
 	mayRound  bool // see Program
 	rehearses bool // see Query.CheckRounding
 }
@@ -142,6 +143,7 @@ func (cc *compiler) compile(l *layout, expressions ...*Expr) []formula {
 			if cc.isOuter && f.MovesDateBy(isNoisy) { // which can pass the year 9999
 				cc.rules.ChangedIn(expr.Sampler060)
 			}
+			cc.computes = cc.computes || f.ComputesWith(isNoisy)
 			combines := f.Reads == expr.ManyVariables && f.Type.IsNumber()
 			f.noise, l.joint, cc.addsNoise = derived, l.joint || combines && !f.IsSmooth(isNoisy), cc.addsNoise || combines
 		}

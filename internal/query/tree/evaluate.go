@@ -38,6 +38,8 @@ type Program struct {
 	Joint bool
 	// AddsNoise says that it adds the intervals of several counts or sums.
 	AddsNoise bool
+	// Computes says that it does arithmetic on noisy values.
+	Computes bool
 	// MayRound says that it needs CheckRounding.
 	MayRound bool
 	// ReadsAcrossRows says that it aggregates or numbers the rows of a result, so that a group without patients can matter.
@@ -80,7 +82,7 @@ func (q *Query) compile(cc *compiler, rows func(*Aggregate) int) *Program {
 	b := &stepCompiler{cc}
 	last := b.stepOf(q.Outer.Input, rows)
 	items := b.project(last, q.Outer.expressions())
-	p := &Program{MostRows: last.rows, Steps: last.work, Cells: last.cells, Joint: last.joint, AddsNoise: b.addsNoise, MayRound: b.mayRound, Rules: b.rules, Run: last.run}
+	p := &Program{MostRows: last.rows, Steps: last.work, Cells: last.cells, Joint: last.joint, AddsNoise: b.addsNoise, Computes: b.computes, MayRound: b.mayRound, Rules: b.rules, Run: last.run}
 	for i, item := range items {
 		p.Columns = append(p.Columns, ProgramColumn{q.Outer.Items[i].Name, item.Node, item.noise != exact, shownBy(q.Outer.Items[i].Expr)})
 	}
