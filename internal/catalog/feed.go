@@ -19,6 +19,8 @@ type feed struct {
 	days pages[[]byte]
 	// mayHaveRows follows from the kinds of the loads alone, so it is public. A load that names no source empties every other feed.
 	mayHaveRows bool
+	// hasSent stays set after such a load, which leaves the feed's other days, and may hold its rows of the same days.
+	hasSent bool
 	// finalDay is the last day of the feed's last load, if that showed that no span reaches a later year.
 	finalDay *day.Day
 }
@@ -216,10 +218,10 @@ func (d *dayIndex) recordFeedDays(load Load, sender uint32, tallies []trim.Tally
 			days = days.Intersect(f.days.extent())
 		}
 		mayHaveRows := index == own && (f.mayHaveRows || load.Kind != bucket.Delete)
-		if mayHaveRows && !f.mayHaveRows {
+		if mayHaveRows && !f.hasSent {
 			d.LastNewSender = load.Version
 		}
-		d.feeds[index] = &feed{feedName: f.feedName, mayHaveRows: mayHaveRows, finalDay: f.finalDayAfter(&load), days: f.days.rewritten(days, func(old *[]byte, within day.Range) *[]byte {
+		d.feeds[index] = &feed{feedName: f.feedName, mayHaveRows: mayHaveRows, hasSent: f.hasSent || mayHaveRows, finalDay: f.finalDayAfter(&load), days: f.days.rewritten(days, func(old *[]byte, within day.Range) *[]byte {
 			encodings := splitFeedPage(old)
 			for of := within.First; of <= within.Last; of++ {
 				if encoding := &encodings[placeInPage(of)]; index == own {

@@ -171,10 +171,10 @@ func (d *Dataset) Gaps(days day.Range) []Gap {
 	return append(d.sourceGaps(days, last.expected), d.lapses(days, last.expected.statedFeeds())...)
 }
 
-// CountSenders counts those that may have rows in a table.
+// CountSenders counts those that have ever sent a table rows, as far as the list of loads can tell.
 func (d *dayIndex) CountSenders(table int) (count int) {
 	for _, f := range d.feeds {
-		if f.table == table && f.mayHaveRows {
+		if f.table == table && f.hasSent {
 			count++
 		}
 	}

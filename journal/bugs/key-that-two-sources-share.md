@@ -27,3 +27,10 @@ Only sampler 6 names those tables, so nothing is refused until every node is upg
 **Left.** Like `overlap: false`, the setting is the steward's word. A job that was already waiting [was mended later](waiting-job-counts-a-shared-key-twice.md).
 
 **Test.** `test/known/mended/key-that-two-sources-share-counts-twice.py` counted 400 without the fix. `old-count-of-a-key-keeps-its-answer.py` retries a job of 0.6.0, over HTTP and in psql.
+
+## A load with no source hid the other senders
+
+**Found by** a tester of the clients. Beside a named source, the unnamed feed's next plain nightly load ended the refusal, and the count was 400 again.
+Senders were counted by a mark that a load with no source clears for every other feed, whichever days it covers. A restore cleared it too, though it holds all senders' rows.
+A table's senders are now all that have ever sent it rows. That costs a refusal where one sender's rows were replaced with no source, as in a restore, until the key is declared `global`.
+`test/known/mended/key-is-trusted-again-after-a-load-with-no-source.py` counted 400 without the fix.
