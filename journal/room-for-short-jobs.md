@@ -109,4 +109,4 @@ All 250,000 then took about 290 s on four cores that a whole test suite shared, 
 ## A burst can still pay and get 503
 
 A request waits for a paid answer until its `wait` ends, and for at least 8 s. Nothing refuses a job because those ahead of it will take longer than that. In one burst of 299 counts of 220,000 groups each, with no `wait`, on three nodes that shared four busy cores, 239 were answered, 49 got a free 429, and 11 paid and got 503 `finishing`.
-All 11 got their answers on a retry, and the day's spend was just that of the answers. With a quarter of the groups, none of 599 got 503. The clients retry by themselves, so this was left as it is.
+All 11 got their answers on a retry, and the day's spend was just that of the answers. With a quarter of the groups, none of 599 got 503. The clients retry by themselves, so [this was left as it is](bugs/paid-job-gets-503.md).

@@ -18,7 +18,7 @@ import (
 )
 
 // leastAnswerWait is how long a request waits for an answer that is paid for,
-// even if it offered to wait less. Clients give a node 10 s.
+// even if it offered to wait less. The console gives a node 12 s.
 const leastAnswerWait = 8 * time.Second
 
 const (

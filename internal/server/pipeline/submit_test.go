@@ -420,3 +420,14 @@ func TestAJobOfSeveralPartsIsAnswered(t *testing.T) {
 	request.SQL = "SELECT sex, COUNT(*) FROM visits GROUP BY ROLLUP (sex)"
 	f.answered(0, "rollup", request)
 }
+
+func TestKnownAPaidJobThatOutlastsItsRequestGets503(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2, immediate())
+	f.lost.Store(1) // so that its scan cannot end in time
+	if _, err := f.submit(0, "job", count()); err != client.ErrFinishing {
+		t.Fatalf("got %v: if the bug has gone, take it out of the README's known issues", err)
+	}
+	f.wantSpent("0.5")
+	t.Skip("KNOWN BUG: the API has no reply but 503 for a job that is charged and still running")
+}
