@@ -139,6 +139,8 @@ func TestFingerprintNamesTheQuestion(t *testing.T) {
 }
 
 func TestOnlyAnAnswerThatSampler1GotRightCanBeReused(t *testing.T) {
+	visits := *clinic.Visits
+	visits.Cap = privacy.Cap{Rho: 10 * privacy.One} // which leaves every total some noise
 	for items, right := range map[string]bool{
 		"COUNT(*), AVG(cost), SUM(age) FROM visits WHERE age < 18 AND sex <> 'f'":                                true,
 		"100.0 * SUM(stay) / NULLIF(COUNT(*), 0) FROM visits GROUP BY date_trunc('week', visit_date)":            true,
@@ -154,7 +156,7 @@ func TestOnlyAnAnswerThatSampler1GotRightCanBeReused(t *testing.T) {
 		"AVG((sex = 'f')::int) FROM visits":                                   false,
 		"COUNT(*) FROM visits GROUP BY to_char(visit_date, 'YYYY-MM') || sex": false,
 	} {
-		plan := must(prepare("SELECT "+items, clinic.Visits, clinic.Days, hugeRho))
+		plan := must(prepare("SELECT "+items, &visits, clinic.Days, hugeRho))
 		question := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(plan.digest[:], uint32(plan.Days.First)), uint32(plan.Days.Last))
 		if first := sha256.Sum256(append(question, privacy.Gaussian...)); (plan.Fingerprint == first) != right {
 			t.Errorf("%s: keeps its fingerprint is %v", items, !right)
