@@ -448,3 +448,21 @@ func TestKnownAnswersThatDifferFromPostgreSQLs(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOuterCountHasNoGroupOfSpansBeyondTheRange(t *testing.T) {
+	const date = "{type: date, min: 2000-01-01, max: 2049-12-31}"
+	dataset := datasetOf("t: {span: {start: s, end: e}, rows_per_year: 2, columns: {s: " + date + ", e: " + date + ", g: {type: boolean}}}")
+	rows := rowsOf(dataset, "1,2026-01-01,2049-12-31,true")
+	for groups, want := range map[string]int{
+		"t GROUP BY EXTRACT(year FROM s)":                                                 27,
+		"t GROUP BY EXTRACT(year FROM s), g":                                              54,
+		"t GROUP BY s":                                                                    9862,
+		"t GROUP BY EXTRACT(year FROM LEAST(e, DATE '2030-01-01'))":                       5,
+		"t GROUP BY date_trunc('month', GREATEST(s, DATE '2026-01-01'))":                  12,
+		"(SELECT patient_id, MIN(s) s FROM t GROUP BY 1) p GROUP BY EXTRACT(year FROM s)": 27,
+	} {
+		wantMended(t, dataset, rows, "SELECT COUNT(*), SUM(n) FROM (SELECT COUNT(*) n FROM "+groups+") u", fmt.Sprintf("[[%d 1]]", want))
+	}
+	const byEnd = "SELECT COUNT(*), SUM(n) FROM (SELECT COUNT(*) n FROM t GROUP BY EXTRACT(year FROM LEAST(e, DATE '2030-01-01'))) u"
+	wantMended(t, dataset, rowsOf(dataset, "1,2026-01-01,2010-01-01,true"), byEnd, "[[6 1]]")
+}

@@ -21,7 +21,9 @@ func (p *planner) findRuledOut(keys []*expr.Node, onlyNull map[int]int) {
 		return
 	}
 	unnamed := p.ruleOutGroups(keys)
-	if more := slices.Concat(p.unnamedGroupsOfOneColumn(keys, onlyNull), p.groupsOfUnusualRows(keys)); len(more) > 0 && p.rules.Mends(expr.Sampler070) {
+	p.ruleOutSpansBeyondRange(keys)
+	more := slices.Concat(p.unnamedGroupsOfOneColumn(keys, onlyNull), p.furtherGroups(keys, ruledout.UsualRows), p.furtherGroups(keys, ruledout.UsualSpans))
+	if len(more) > 0 && p.rules.Mends(expr.Sampler070) {
 		unnamed = slices.Compact(slices.Sorted(slices.Values(append(unnamed, more...))))
 	}
 	p.listIfOccupied(unnamed)
@@ -80,8 +82,23 @@ func (p *planner) refuseUndecided() {
 		"test the keys themselves in WHERE, group more coarsely, or select the groups and combine them yourself")
 }
 
-// groupsOfUnusualRows returns those that only two rows with one value of their table's key can fill, or a count that empty values make 0.
-func (p *planner) groupsOfUnusualRows(keys []*expr.Node) (groups []int) {
+// ruleOutSpansBeyondRange leaves out the groups that need a span which starts after the job's days.
+func (p *planner) ruleOutSpansBeyondRange(keys []*expr.Node) {
+	beyond := p.furtherGroups(keys, ruledout.SpansInRange)
+	if beyond == nil || !p.rules.Mends(expr.Sampler070) {
+		return
+	}
+	if p.result.RuledOut == nil {
+		p.result.RuledOut = make([]bool, p.Scan.Groups())
+	}
+	for _, group := range beyond {
+		p.result.RuledOut[group] = true
+	}
+}
+
+// furtherGroups returns those that a reading rules out, and that are allowed so far. UsualRows gives those that only two rows with one value
+// of their table's key can fill, or a count that empty values make 0.
+func (p *planner) furtherGroups(keys []*expr.Node, reading ruledout.Reading) (groups []int) {
 	if _, isDerived := p.source.(*derivedRows); !isDerived {
 		return nil
 	}
@@ -89,11 +106,11 @@ func (p *planner) groupsOfUnusualRows(keys []*expr.Node) (groups []int) {
 	for group := range allowed {
 		allowed[group] = p.result.RuledOut == nil || !p.result.RuledOut[group]
 	}
-	repeated, isDecided := p.ruledOutAmong(keys, ruledout.UsualRows, allowed)
+	further, isDecided := p.ruledOutAmong(keys, reading, allowed)
 	if p.pauser.total = before; !isDecided && p.rules.Mends(expr.Sampler070) {
 		p.refuseUndecided()
 	}
-	for group, isOut := range repeated {
+	for group, isOut := range further {
 		if isOut {
 			groups = append(groups, group)
 		}
@@ -123,7 +140,7 @@ func (p *planner) unnamedGroupsOfOneColumn(keys []*expr.Node, onlyNull map[int]i
 	return groups
 }
 
-const occupiedNote = "A group that only a repeated key reaches, or only empty values that have no label of their own, counts only if its rows stand clear of the noise."
+const occupiedNote = "A group that only a repeated key reaches, or a span that ends before it starts, or only empty values that have no label of their own, counts only if its rows stand clear of the noise."
 
 // listIfOccupied lets a noisy count decide whether the outer query sees each of some groups. Such a group is usually empty, and then spoils a mean.
 func (p *planner) listIfOccupied(groups []int) {
@@ -132,8 +149,8 @@ func (p *planner) listIfOccupied(groups []int) {
 	}
 	count := slices.IndexFunc(p.binding.aggregates, func(a aggregate) bool { return a.Kind == answer.Count && a.argument == nil && a.filter == nil })
 	if count < 0 {
-		syntax.Refuse(syntax.TooComplex, p.statement.Aggregates[0].Select.GroupBy[0].Offset, "only empty values or a table's repeated key can give some combination of these keys, "+
-			"and with no count the outer query can't tell whether that group has rows: add IS NOT NULL tests to WHERE, or give empty values a label of their own")
+		syntax.Refuse(syntax.TooComplex, p.statement.Aggregates[0].Select.GroupBy[0].Offset, "only empty values, a table's repeated key or a span that ends before it starts can give some combination of these keys, "+
+			"and with no count the outer query can't tell whether that group has rows: add IS NOT NULL tests or a least end to WHERE, or give empty values a label of their own")
 	}
 	p.result.IfOccupied = answer.IfOccupied{Groups: groups, Count: count}
 	p.note(occupiedNote)

@@ -23,6 +23,8 @@ type unknown struct {
 	isTimestamp bool
 	// isUsuallyFilled says that it is a stored column that is not nullable.
 	isUsuallyFilled bool
+	// isNarrowed says that it is an end of a span, of which the reading allows fewer dates than the one before it.
+	isNarrowed bool
 	// Its choice matters only if its row exists, which is nil if it always does. mayExist is that test once it is bound.
 	exists   *tree.Expr
 	mayExist *expr.Node
@@ -89,6 +91,12 @@ func (m *model) stored(c *tree.Column) *tree.Expr {
 	start, end, lasts := table.Ends()
 	nullable := declared.Nullable || m.reading >= StoredNulls && (!lasts || position != start)
 	u := unknown{first: declared.Min, last: declared.Min + int64(declared.Size()) - 1, nullable: nullable}
+	if m.reading >= SpansInRange && declared.Name == table.Day.Span.Start {
+		u.last, u.isNarrowed = max(u.first, min(u.last, int64(m.days.Last))), m.reading == SpansInRange
+	}
+	if (m.reading == UsualSpans || m.reading == SpansInRange && !lasts) && declared.Name == table.Day.Span.End {
+		u.first, u.isNarrowed = min(u.last, max(u.first, int64(m.days.First))), true
+	}
 	u.value = func(choice int64) expr.Value {
 		switch {
 		case declared.Type == schema.Boolean:

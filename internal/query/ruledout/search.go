@@ -49,7 +49,15 @@ const (
 	// UsualRows is StoredNulls, but lets no two rows of a table have one key, which two sources or a steward can allow.
 	// Nor do the empty values of columns that are not nullable make a count 0.
 	UsualRows
+	// SpansInRange is StoredNulls, but no span starts after the days, since a job leaves such a one out.
+	SpansInRange
+	// UsualSpans is SpansInRange, but no span ends before the days. One that ends before it starts can.
+	UsualSpans
 )
+
+func readsSpans(a *tree.Aggregate) bool {
+	return a.Input.Find(func(r *tree.Relation) bool { return r.Op == tree.Table && r.Table.HasSpans() }) != nil
+}
 
 // HasFacts reports whether EachFactAlone can differ from DeclaredNulls.
 func HasFacts(a *tree.Aggregate) bool {
@@ -61,6 +69,9 @@ func HasFacts(a *tree.Aggregate) bool {
 // Problems returns those of an aggregate over some days, but for a key that is all alone with one column. Those with no key come last.
 // spend is told of all work, and may end it by a panic.
 func Problems(a *tree.Aggregate, days day.Range, reading Reading, spend func(steps int)) (problems []*Problem) {
+	if reading >= SpansInRange && !readsSpans(a) {
+		return nil
+	}
 	m := &model{days: days, reading: reading, spend: spend, relating: map[*tree.Expr]bool{}, ofPatient: map[*schema.Column]*tree.Expr{}}
 	r := m.newRow(nil)
 	if r.choose(a.Input, nil); a.Select.Where != nil {
@@ -104,11 +115,19 @@ func Problems(a *tree.Aggregate, days day.Range, reading Reading, spend func(ste
 		}
 		p.ofKeys = slices.Compact(slices.Sorted(slices.Values(p.ofKeys)))
 		isConstant := p.ofKeys == nil && reading != EachFactAlone && HasFacts(a) // as BOOL_OR(true) is, whose domain has both values
-		if p.IsInDoubt = p.Keys != nil && m.isInDoubt(p, r); p.IsInDoubt || isConstant || p.conditions != nil || len(p.ofKeys) > 1 || len(p.keys) > 1 {
+		if reading >= SpansInRange { // under which any other problem rules out what it did before
+			if p.Keys != nil && slices.ContainsFunc(linked, m.readsEndOfSpan) {
+				problems = append(problems, p)
+			}
+		} else if p.IsInDoubt = p.Keys != nil && m.isInDoubt(p, r); p.IsInDoubt || isConstant || p.conditions != nil || len(p.ofKeys) > 1 || len(p.keys) > 1 {
 			problems = append(problems, p)
 		}
 	}
 	return problems
+}
+
+func (m *model) readsEndOfSpan(f formula) bool {
+	return slices.ContainsFunc(f.reads, func(u int) bool { return m.unknowns[u].isNarrowed })
 }
 
 // takeLinked splits off the first formula, and all that it is linked to through unknowns that count.
