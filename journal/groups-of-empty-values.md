@@ -54,4 +54,4 @@ A job that is wide can thus take more than a quarter of the daily price over all
 
 ## What is left
 
-A stray group within about six deviations of the noise stays hidden, and an outer `SUM` lacks it. No private answer can tell so few rows from none.
+A stray group within about six deviations of the noise stays hidden, and [only a plain outer `SUM` has it](bugs/outer-sum-lacks-a-hidden-group.md). No private answer can tell so few rows from none.

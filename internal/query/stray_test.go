@@ -91,3 +91,47 @@ func TestAWaitingJobIsNotGivenAStrayGroupThatItsPriceDoesNotCover(t *testing.T) 
 		}
 	}
 }
+
+const byX, byXAndG = " FROM (SELECT x, COUNT(*) c FROM t GROUP BY 1) s", " FROM (SELECT x, g, COUNT(*) c FROM t GROUP BY 1, 2) s"
+
+// holdsTotal reports whether nine tenths of a query's first intervals hold the number of rows, of which too few to be shown have no x. The seeds are fixed.
+func holdsTotal(t *testing.T, sql string, mostRows int) bool {
+	t.Helper()
+	const patients, empty, tries = 2000, 30, 60
+	dataset := eventsOf("x: {type: boolean}, g: {type: boolean}")
+	var lines []string
+	for patient := range patients {
+		lines = append(lines, fmt.Sprintf("%d,%s,true", patient, map[bool]string{false: "true"}[patient < empty]))
+	}
+	plan := must(Prepare(must(Parse(sql)), dataset, year2026, privacy.Ask{Rho: "0.8"}))
+	exact, held := runParts(plan, dataset, rowsOf(dataset, lines...)), 0
+	for seed := range tries {
+		got := clinic.DecodeAnswer(plan.release(exact, privacy.Seed{byte(seed)}, nil, nil))
+		if ends := got.Intervals[0][0]; *ends[0] <= patients && patients <= *ends[1] {
+			held++
+		}
+		if len(got.Rows) > mostRows {
+			t.Errorf("%s: got %v", sql, got.Rows)
+		}
+	}
+	return held >= tries*9/10
+}
+
+func TestAnOuterSumHasTheEmptyValuesThatNoiseHides(t *testing.T) {
+	for sql, rows := range map[string]int{
+		"SELECT SUM(c)" + byX:                                        1,
+		"SELECT SUM(c), COUNT(*)" + byXAndG + " WHERE g":             1,
+		"SELECT SUM(c), g" + byXAndG + " GROUP BY 2 ORDER BY 2 DESC": 2,
+	} {
+		if !holdsTotal(t, sql, rows) {
+			t.Errorf("%s: too many intervals miss", sql)
+		}
+	}
+}
+
+func TestKnownOtherOuterSumsLackTheEmptyValuesThatNoiseHides(t *testing.T) {
+	if holdsTotal(t, "SELECT SUM(c) OVER ()"+byX, 3) || holdsTotal(t, "SELECT SUM(2 * c) / 2"+byX, 1) {
+		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	}
+	t.Skip("KNOWN BUG: only a plain SUM of a count or a sum takes a hidden group")
+}

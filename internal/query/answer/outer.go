@@ -91,13 +91,14 @@ func (r *result) rows(added int) []tree.Row {
 		}
 	}
 	rows := make([]tree.Row, 0, r.groups)
-	empty := r.takenForEmpty()
+	empty, hasNoise := r.takenForEmpty(), slices.ContainsFunc(widths, func(width float64) bool { return width > 0 })
 	for group := range r.groups {
-		if r.loadKeys(group); !r.isListed(group) || empty[group] || r.isHidden(group) {
+		isHidden := empty[group] || r.isHidden(group)
+		if r.loadKeys(group); !r.isListed(group) || isHidden && !hasNoise {
 			continue
 		}
 		r.loadAggregates(group)
-		row := tree.Row{Values: make([]expr.Value, len(r.Columns)), Ranges: make([]expr.Range, len(r.Columns)), Partial: r.isPartial()}
+		row := tree.Row{Values: make([]expr.Value, len(r.Columns)), Ranges: make([]expr.Range, len(r.Columns)), Partial: r.isPartial(), Hidden: isHidden}
 		for i, o := range r.Columns {
 			row.Values[i] = o.Value.Eval(r.values)
 			if row.Ranges[i] = expr.Only(row.Values[i]); o.Noisy {

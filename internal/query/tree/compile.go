@@ -46,6 +46,8 @@ type Row struct {
 	Ranges []expr.Range
 	// Partial says that the row covers part of a period, and Occupied that an interval shows its group to have rows.
 	Partial, Occupied bool
+	// Hidden says that noise leaves it open whether the row exists. It adds to the plain sums of groups that have other rows, and nothing else sees it.
+	Hidden bool
 }
 
 // unknown is the interval of a value for which no bound can be given.
@@ -65,7 +67,7 @@ func (r Row) Intervals() []expr.Range {
 
 // beside returns a row with the values of both.
 func (r Row) beside(other Row) Row {
-	both := Row{slices.Concat(r.Values, other.Values), nil, r.Partial || other.Partial, r.Occupied || other.Occupied}
+	both := Row{slices.Concat(r.Values, other.Values), nil, r.Partial || other.Partial, r.Occupied || other.Occupied, r.Hidden}
 	if r.Ranges != nil || other.Ranges != nil {
 		both.Ranges = slices.Concat(r.Intervals(), other.Intervals())
 	}
@@ -234,7 +236,7 @@ func (cc *compiler) checkRounding(n *expr.Node, values []expr.Value) {
 
 // evaluate returns the row of some formulas' values.
 func evaluate(formulas []formula, row Row) Row {
-	result := Row{make([]expr.Value, len(formulas)), nil, row.Partial, row.Occupied}
+	result := Row{make([]expr.Value, len(formulas)), nil, row.Partial, row.Occupied, false}
 	for i, f := range formulas {
 		result.Values[i] = f.on(row.Values)
 	}

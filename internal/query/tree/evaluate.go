@@ -131,13 +131,28 @@ func (cc *stepCompiler) project(s *step, expressions []*Expr) []formula {
 }
 
 func (cc *stepCompiler) stepOf(r *Relation, rows func(*Aggregate) int) *step {
+	s := cc.stepWithHidden(r, rows)
+	if all := s.run; s.paid && (r.Op == Noisy || r.Op == Filter || r.Op == Compute) {
+		s.run = func(results Results) []Row { return slices.DeleteFunc(slices.Clone(all(results)), isHidden) }
+	}
+	return s
+}
+
+func isHidden(row Row) bool { return row.Hidden }
+
+// stepWithHidden is stepOf for an operator that can take hidden rows.
+func (cc *stepCompiler) stepWithHidden(r *Relation, rows func(*Aggregate) int) *step {
 	if r.isLateralTotal() && cc.rules.Has(expr.Sampler060) {
 		return cc.lateralStep(r, rows)
 	}
 	// It starts as its inputs side by side, with the rows of the first.
 	s, inputs := &step{}, make([]*step, len(r.Inputs))
+	stepOfInput := cc.stepOf
+	if r.Op == Filter || r.Op == Compute || r.Op == Group {
+		stepOfInput = cc.stepWithHidden
+	}
 	for i, input := range r.Inputs {
-		in := cc.stepOf(input, rows)
+		in := stepOfInput(input, rows)
 		inputs[i], s.work, s.cells = in, s.work+in.work, s.cells+in.cells
 		s.layout = layout{slices.Concat(s.columns, in.columns), slices.Concat(s.noises, in.noises), s.paid || in.paid, s.doubtful || in.doubtful, s.joint || in.joint, nil}
 		s.rows = inputs[0].rows

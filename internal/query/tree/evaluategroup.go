@@ -208,6 +208,8 @@ func (cc *stepCompiler) groupStep(r *Relation, s, input *step) {
 	if s.noises, s.work = noises, s.work+s.rows*sorted.steps(); r.Keys == 0 {
 		s.rows = 1
 	}
+	// A sum of other values can't have them, and may be divided by a plain one.
+	addsHidden := !slices.ContainsFunc(aggregators, func(a *aggregator) bool { return a.name == "sum" && a.noise == derived })
 	s.run = func(results Results) (rows []Row) {
 		groups := slices.Collect(sorted.split(input.run(results)))
 		if groups == nil && r.Keys == 0 {
@@ -215,11 +217,18 @@ func (cc *stepCompiler) groupStep(r *Relation, s, input *step) {
 		}
 		for _, group := range groups {
 			var row Row
-			if r.Keys > 0 {
-				row = evaluate(sorted.keys, group[0].Row)
+			shown := slices.DeleteFunc(slices.Clone(group), func(row *keyedRow) bool { return row.Hidden })
+			if r.Keys > 0 && len(shown) == 0 {
+				continue
+			} else if r.Keys > 0 {
+				row = evaluate(sorted.keys, shown[0].Row)
 			}
 			for _, a := range aggregators {
-				row = row.beside(a.of(group))
+				if addsHidden && a.name == "sum" && a.noise == additive {
+					row = row.beside(a.of(group))
+				} else {
+					row = row.beside(a.of(shown))
+				}
 			}
 			rows = append(rows, row)
 		}

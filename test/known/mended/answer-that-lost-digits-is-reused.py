@@ -1,6 +1,6 @@
-"""Release 0.6.0 lost digits in arithmetic on totals with no noise, and gave 0 for s * s - (s - 1) * (s + 1).
-After the upgrade a new job got that answer again, free, whatever it offered. It must not, but a retry keeps its bytes,
-and the total itself stays free.
+"""Release 0.6.0 lost digits in arithmetic on totals with no noise, and gave -1232 for s * s - (s - 1) * (s +
+1). After the upgrade a new job got that answer again, free, whatever it offered. It must not, but a retry
+keeps its bytes, and the total itself stays free.
 
 The control asks first after the upgrade.
 """
@@ -16,7 +16,7 @@ from waiting_site import ask, day, load, until
 
 DAY = day(0)
 TOTAL = "SELECT SUM(a) FROM t"
-ONE = "SELECT SUM(a)::numeric * SUM(a) * SUM(a) - (SUM(a) - 1)::numeric * (SUM(a) + 1) * SUM(a) - SUM(a) + 1 FROM t"
+ONE = "SELECT s * s * s - (s - 1) * (s + 1) * s - s + 1 FROM t".replace("s", "SUM(a)::numeric")
 cluster = Cluster(nodes=1, replicas=1, binary=PREVIOUS)
 cluster.create("t", {"a": {"type": "integer", "min": 0, "max": 50}})
 load(cluster, "t", "patient_id,visit_date,a", [(n, DAY, 49) for n in range(1, 100002)], DAY, DAY)

@@ -1,6 +1,6 @@
-"""A hospital with no source name and one named south each number their visits from 1. COUNT(DISTINCT visit_id) must be
-right or refused. After the first one's next nightly load, a plain one of a new day, it is neither: that load marks every
-other feed as having no rows, so the table seems to have one sender.
+"""A hospital with no source name and one named south each number their visits from 1. COUNT(DISTINCT
+visit_id) must be right or refused. After the first one's next nightly load, a plain one of a new day, it is
+neither: that load marks every other feed as having no rows, so the table seems to have one sender.
 
 The control gives the nightly load --append.
 """
