@@ -1,6 +1,6 @@
-"""Release 0.6.0 lost digits in arithmetic on totals with no noise, and gave -1232 for s * s - (s - 1) * (s +
-1). After the upgrade a new job got that answer again, free, whatever it offered. It must not, but a retry
-keeps its bytes, and the total itself stays free.
+"""Release 0.6.0 lost digits in arithmetic on totals with no noise, and gave -1232 for an expression whose
+value is 1. After the upgrade a new job got that answer again, free, whatever it offered. It must not, but a
+retry keeps its bytes, and the total itself stays free.
 
 The control asks first after the upgrade.
 """
