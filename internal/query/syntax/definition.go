@@ -1,6 +1,7 @@
 package syntax
 
 import (
+	"slices"
 	"strings"
 	"unicode"
 )
@@ -56,14 +57,16 @@ func (p *parser) expectView() {
 
 func (p *parser) viewName(d *Definition) {
 	var name ViewName
-	d.Offsets = append(d.Offsets, p.peek().offset)
+	offset := p.peek().offset
 	if name.Name = p.name("the name of a view"); p.accept(".") {
 		name.Dataset, name.Name = name.Name, p.name("the name of a view")
 	}
 	if name.Dataset == publicSchema {
 		name.Dataset = ""
 	}
-	d.Names = append(d.Names, name)
+	if !slices.Contains(d.Names, name) { // as in PostgreSQL, DROP VIEW may repeat one
+		d.Names, d.Offsets = append(d.Names, name), append(d.Offsets, offset)
+	}
 }
 
 func (p *parser) dropView(d *Definition) {

@@ -76,3 +76,10 @@ func TestANameIsNotBothATableAndAView(t *testing.T) {
 		t.Error("one name had two meanings")
 	}
 }
+
+func TestAViewThatIsNamedTwiceIsDroppedOnce(t *testing.T) {
+	d, err := ParseDefinition("DROP VIEW b, a, B, public.b")
+	if err != nil || len(d.Names) != 2 || len(d.Offsets) != 2 {
+		t.Errorf("got %+v, with %v", d, err)
+	}
+}
