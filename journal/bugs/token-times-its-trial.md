@@ -20,5 +20,6 @@ A range of one day showed no difference. Nor did one erased patient in a file of
 | Read every day in a token's load | A history's parts would each read all earlier ones. Moved keys, crowded days, merged IDs and erased patients each take further passes too. |
 | Wait for the longest that a trial could take | That follows from the stored rows of all days, and is minutes for each night. |
 | Reply before the trial | The token could no longer be told of a fault in its own file, and a load that a crash leaves undecided would need a new state. It is the one whole fix, and was not tried. |
+| Hold each token's load before its trial, and have the node accept it | It needs no new entry, but by reading a hold also raises an alert, counts towards the five that stop a token, and stops that source's appends. A crash would leave it to a steward. Telling the two kinds apart is a new stored state again. |
 
 **Tests.** `TestATokensReplyHidesAShortTrialAndItsDecision`, and `TestKnownATrialThatEndsAtAStepShowsItsTime` for what is left.
