@@ -115,7 +115,7 @@ func Problems(a *tree.Aggregate, days day.Range, reading Reading, spend func(ste
 		}
 		p.ofKeys = slices.Compact(slices.Sorted(slices.Values(p.ofKeys)))
 		isConstant := p.ofKeys == nil && reading != EachFactAlone && HasFacts(a) // as BOOL_OR(true) is, whose domain has both values
-		if reading >= SpansInRange { // under which any other problem rules out what it did before
+		if reading >= SpansInRange {                                             // under which any other problem rules out what it did before
 			if p.Keys != nil && slices.ContainsFunc(linked, m.readsEndOfSpan) {
 				problems = append(problems, p)
 			}
