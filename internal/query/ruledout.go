@@ -21,7 +21,9 @@ func (p *planner) findRuledOut(keys []*expr.Node, onlyNull map[int]int) {
 		return
 	}
 	unnamed := p.ruleOutGroups(keys)
-	p.ruleOutSpansBeyondRange(keys)
+	if beyond := p.furtherGroups(keys, ruledout.SpansInRange); beyond != nil && p.rules.Mends(expr.Sampler070) {
+		p.result.RuledOut = alsoMarking(p.result.RuledOut, p.Scan.Groups(), beyond)
+	}
 	more := slices.Concat(p.unnamedGroupsOfOneColumn(keys, onlyNull), p.furtherGroups(keys, ruledout.UsualRows), p.furtherGroups(keys, ruledout.UsualSpans))
 	if len(more) > 0 && p.rules.Mends(expr.Sampler070) {
 		unnamed = slices.Compact(slices.Sorted(slices.Values(append(unnamed, more...))))
@@ -82,18 +84,14 @@ func (p *planner) refuseUndecided() {
 		"test the keys themselves in WHERE, group more coarsely, or select the groups and combine them yourself")
 }
 
-// ruleOutSpansBeyondRange leaves out the groups that need a span which starts after the job's days.
-func (p *planner) ruleOutSpansBeyondRange(keys []*expr.Node) {
-	beyond := p.furtherGroups(keys, ruledout.SpansInRange)
-	if beyond == nil || !p.rules.Mends(expr.Sampler070) {
-		return
+// alsoMarking returns a list of marks for so many groups, which may be nil, with those of some more set.
+func alsoMarking(marks []bool, groups int, more []int) []bool {
+	all := make([]bool, groups)
+	copy(all, marks)
+	for _, group := range more {
+		all[group] = true
 	}
-	if p.result.RuledOut == nil {
-		p.result.RuledOut = make([]bool, p.Scan.Groups())
-	}
-	for _, group := range beyond {
-		p.result.RuledOut[group] = true
-	}
+	return all
 }
 
 // furtherGroups returns those that a reading rules out, and that are allowed so far. UsualRows gives those that only two rows with one value
