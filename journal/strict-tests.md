@@ -68,7 +68,7 @@ Every statistical test here has fixed seeds, so none fails by chance while the c
 |---|---|
 | [A hand-back in an outage](bugs/hand-back-in-an-outage-hides-balances.md) | Its test fails if `Stays` is always false. Nothing tested that a leader heeds it, and `TestAMachineThatStaysIsNotHandedToThePreferredNode` now fails if it doesn't. |
 | Loads: cc312749, 4145aabe, 9270c8f6, 0470a258, 603aa716 and 38d25191 | All 13 of their new tests in `upload` fail on the commit before. One had to lose a line that names a new constant. bcef6f89 added no test. |
-| [The pause before a merge](health-under-loads.md#the-pause-before-a-merge) | Its test fails with the old formula. That the last sleep is cut short too, which saves up to 40 s, has no test. |
+| [The pause before a merge](health-under-loads.md#the-pause-before-a-merge) | Its test fails with the old formula. Nothing tested that the last sleep is cut short too, which `TestTheLastPauseBeforeAMergeEndsWithThatMinute` now does. |
 | [The status's check of lineages](bugs/status-overlooks-a-rival-lineage.md) | `TestSummarize` fails. |
 | [The type of the vault's tags](bugs/gateway-page-passes-for-s3.md) | `TestAGatewaysPageIsAnOutageWhateverItsStatusAndHeaders` fails if an empty ETag makes a tag. |
 | [The schemas' share of memory](bugs/largest-inputs-pass-a-nodes-memory.md) | Its test fails without the check, but calls it directly. `TestANodeRefusesSchemasBeyondTheirShareOfItsMemory` now fails if a node sets no share, or an update skips the check. |

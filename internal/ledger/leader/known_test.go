@@ -50,3 +50,11 @@ func TestKnownEachAnalystMayQueueJobsWhateverTheNodesMemory(t *testing.T) {
 	}
 	t.Skip("KNOWN BUG: an analyst's first 100 waiting jobs are taken however full the node is")
 }
+
+func TestKnownAJobThatFitsIsRefusedIfItsFreeAnswerCannotBeRead(t *testing.T) {
+	c := newCluster(t, 2, immediate())
+	c.askQuestion("first", 20, true, pb.State_STATE_ANSWERED)
+	c.unreadable = true
+	c.askQuestion("again", 10, true, pb.State_STATE_REFUSED)
+	t.Skip("KNOWN BUG: to pay would spend budget for good on an answer that may come back")
+}
