@@ -27,7 +27,7 @@ Half of the IDs are self-chosen, and half are bound as generated ones are. Pairs
 
 ## The runs
 
-Every run is listed. Two or three ran at once on four cores, so nodes were often starved, and paid for only a few jobs a second.
+Every run is listed. Mostly two or three ran at once on four cores, so nodes were often starved, and paid for only a few jobs a second.
 
 | Commit | Round | Answers | Identical retries | Result |
 |---|---|---|---|---|
@@ -40,6 +40,7 @@ Every run is listed. Two or three ran at once on four cores, so nodes were often
 | 393ba15a | `bench/outside`, seed 13, with partitions of 40 s | 1,144 | 3,448 | No rule broken |
 | 393ba15a | The recorder and checker of 0.6.0's testers, unchanged, on 10 shards | 986 | Not counted | No rule broken |
 | 393ba15a | `none` | 1,203 | 454 | **Did not finish,** so it has no audit and no restore. 9 IDs that no request got |
+| 9063ed5e | `none`, with no node replaced | 1,228 | 2,912 | 6 IDs that no request got |
 
 The unfinished round was the harness's fault. Its nodes' `peers` name a node before it is added, so a `cluster add` that was repeated after a pause was refused for good. The harness now removes such a node, but no run has taken that path.
 
@@ -52,7 +53,9 @@ The longest hold was seen for 16 s. The longest wait of a job that fitted was 27
 
 - **Two requests got one ID** only in a partition during an outage of the vault, with an allowance. That is [a known issue](../README.md#analysts-budget-and-interests). With no allowance it never happened.
 - **Two requests that raced for an ID in a fault could both get 409 for good,** which [is known](bugs/id-names-two-requests.md) and costs nothing. The message still says that the other request has an answer.
-- **A list of jobs left out a paid job twice, in a partition, and later showed it twice.** All three lists warned that they were incomplete. The job had a self-chosen ID, and the vault was up. This was not traced.
+- **A refused request can hide a paid job from the list,** which is new. The job has a self-chosen ID and is paid while its index is down. Its home then goes down, and another request under that ID gets 503, but leaves its claim at the index.
+  `Unlisted` drops an intent if the index has any claim of its ID. The list does warn that it may be incomplete, so no rule broke. A script on nine nodes showed it twice, and passed without the second request.
+  A later list in that round showed the ID twice, probably for a refused request's claim whose home was down.
 - The first tester, at 2a3c9f8f, found that [one wrong clock ended a project](bugs/wrong-clock-ends-a-project.md), and saw a hold of 44 s. Neither came back.
 
 ## Rules that were loosened
@@ -74,4 +77,4 @@ The longest hold was seen for 16 s. The longest wait of a job that fitted was 27
 - **A round is too short for** fairness over hourly steps, and for the scrubs.
 - **It has no traffic for** sign-on, expiring tokens, files, OMOP, the limits on a patient, a new year's spans, retiring, buying shared tables, the clients or overload. Only PostgreSQL's queries have IDs that Ration itself generated.
 - **It has no fault for** clusters with no vault, upgrades, spares, or full and slow disks. Its restores with an allowance follow a calm end, so they forget no answered job.
-- **Holds are read once a second, but faults left gaps of up to 20 s.** So a hold of 31 s could be missed. Only a few holds ended while their home was away, and nothing shows whether a charge was voided.
+- **Holds are read once a second, but faults left gaps of up to 22 s.** So a hold of 31 s could be missed. Only a few holds ended while their home was away, and nothing shows whether a charge was voided.
