@@ -33,7 +33,11 @@ class Bucket:
                 address = urlsplit(self.path)
                 key = unquote(address.path)[len("/bucket/") :]
                 self.query = {k: v[0] for k, v in parse_qs(address.query, keep_blank_values=True).items()}
-                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                length = int(self.headers.get("Content-Length", 0))
+                body = self.rfile.read(length)
+                if len(body) < length:  # the sender has gone, and S3 stores no part of a write
+                    self.close_connection = True
+                    return
                 reply = bucket.before(self.command, key, self)
                 if not reply:
                     with bucket.lock:
