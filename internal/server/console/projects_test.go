@@ -24,6 +24,13 @@ func TestAMemberPaysFromAProjectUntilItEnds(t *testing.T) {
 	b.run()
 	b.expect("#result", "of the reserve of statins")
 
+	b.set("#sql", "CREATE VIEW ours AS SELECT * FROM visits")
+	b.expect("#price", "Saving or dropping")
+	b.click("#run")
+	b.expect("#result", "Saved the view")
+	cluster.Run("query", "DROP VIEW ours", "--project", "statins")
+	b.set("#sql", "SELECT COUNT(*) FROM visits")
+
 	b.click(`a[href="#/budget"]`)
 	b.expect(".figures", "is reserved for projects")
 	b.await(`/Left\s*(50|4\d(\.\d)?)%/.test(document.querySelector(".figures").innerText)`)

@@ -96,10 +96,10 @@ export function newID() {
   return `${new Date().toISOString().slice(0, 10).replaceAll("-", "")}-${random.join("")}`;
 }
 
-// changeViews applies some statements, all or none. It names the version that it saw, so that a copy which arrives late undoes nothing.
-export async function changeViews([sql, ...then], signal) {
+// changeViews applies some statements, all or none, to a project's views or else the user's own. It names the version that it saw, so that a copy which arrives late undoes nothing.
+export async function changeViews([sql, ...then], project, signal) {
   const { version } = await get("/v1/catalog", signal);
-  return call("PUT", `${jobPath(newID())}?seen=${version}`, { body: { sql, then: then.length > 0 ? then : undefined }, signal });
+  return call("PUT", `${jobPath(newID())}?seen=${version}`, { body: { sql, then: then.length > 0 ? then : undefined, project: project || undefined }, signal });
 }
 
 export async function sleep(millis, signal) {

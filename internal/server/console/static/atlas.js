@@ -5,8 +5,8 @@ import { button, el, fill, notice, select, showFailure } from "./dom.js";
 import { foldName, quotedName } from "./format.js";
 import { tablesOf } from "./schema.js";
 
-// atlasImport returns a form, or nothing unless some dataset has OMOP's tables. It calls changed after each try.
-export function atlasImport(datasets, changed, signal) {
+// atlasImport returns a form, or nothing unless some dataset has OMOP's tables. It saves to the draft's project, and calls changed after each try.
+export function atlasImport(datasets, draft, changed, signal) {
   const names = datasets.filter((dataset) => tablesOf(dataset.schema).some((table) => table.name === "observation_period")).map(({ name }) => name);
   if (names.length === 0) return [];
   const dataset = select(names, undefined, { id: "atlas-dataset" });
@@ -20,7 +20,7 @@ export function atlasImport(datasets, changed, signal) {
     if (!view || file.files.length === 0) return fill(outcome, notice("bad", "Choose a file, and give the cohort a name."));
     const cohort = await call("POST", `/v1/datasets/${encodeURIComponent(chosen)}/atlas`, { body: { definition: await file.files[0].text() }, signal });
     const create = (saved, sql) => `${verb} VIEW ${quotedName(chosen)}.${quotedName(saved)} AS\n${sql}`;
-    await changeViews([create(view, cohort.sql), create(`${view}_attrition`, cohort.attrition_sql)], signal).finally(changed);
+    await changeViews([create(view, cohort.sql), create(`${view}_attrition`, cohort.attrition_sql)], draft.project, signal).finally(changed);
     fill(outcome,
       notice("info", `Saved the views ${view} and ${view}_attrition.`),
       (cohort.notes ?? []).map((note) => notice("warn", note)),

@@ -147,7 +147,7 @@ export async function queryPage({ argument, handed, signal }) {
   async function define() {
     runButton.disabled = true;
     const current = takeResult();
-    await changeViews([draft.sql], current).then(({ notes }) => fill(result, notice("info", notes.join(" "))), showFailure(result));
+    await changeViews([draft.sql], draft.project, current).then(({ notes }) => fill(result, notice("info", notes.join(" "))), showFailure(result));
     requote();
   }
 
@@ -255,7 +255,7 @@ export async function queryPage({ argument, handed, signal }) {
           el("label", "Pay by", inputs.kind), el("label", "Amount", inputs.amount), el("label", "Least group", inputs.size), el("label", "Wait up to", inputs.patience), payer.label),
         problems.from, problems.to, problems.amount, problems.size,
         conceptSearch(datasets, insert, signal),
-        atlasImport(datasets, () => requote(0), signal),
+        atlasImport(datasets, draft, () => requote(0), signal),
         datasets.map(describeDataset)),
       card("Before you pay", price)),
     replaced,
