@@ -309,6 +309,16 @@ func TestAnEffectIsNotConfoundedByTheErrorsOfAGivenScore(t *testing.T) {
 	}
 }
 
+func TestAScoreWhoseSumIsInsideAFunctionIsRefused(t *testing.T) {
+	dataset := eventsOf("age: {type: integer, min: 0, max: 99}, sick: {type: boolean}, drug: {type: boolean}, days: {type: integer, min: 0, max: 365}, died: {type: boolean}")
+	const effect = "SELECT * FROM adjusted_effect((SELECT DISTINCT ON (patient_id) * FROM t ORDER BY patient_id, day), treatment => drug, time => days, event => died, log_odds => %s)"
+	const sum = "-2.2 + 0.03 * age + 0.1 * sick::int"
+	for _, score := range []string{"LEAST(GREATEST(" + sum + ", -5), 5)", "COALESCE(" + sum + ", 0)", "1 + 0.5 * ROUND(" + sum + ", 2)"} {
+		wantRefused(t, dataset, fmt.Sprintf(effect, score), syntax.Unsupported)
+	}
+	must(Prepare(must(Parse(fmt.Sprintf(effect, "-2.2 + 0.03 * LEAST(age, 90) + 0.1 * COALESCE(sick::int, 0)"))), dataset, year2026, hugeRho))
+}
+
 func TestAScoreIsSplitOnlyWhereItIsLinear(t *testing.T) {
 	t.Parallel()
 	dataset := eventsOf("age: {type: integer, min: 0, max: 99}, drug: {type: boolean}, days: {type: integer, min: 0, max: 365}, died: {type: boolean}")

@@ -18,6 +18,9 @@ func (d *deriver) inputsOfScore(score *tree.Expr, input study.Input) (inputs []s
 	if terms == nil {
 		terms = []*tree.Expr{score}
 	}
+	if len(terms) == 1 {
+		checkBare(d, terms[0])
+	}
 	for i, term := range terms {
 		input.Name = fmt.Sprintf("term %d of %s", 1+i, syntax.LogOdds)
 		own := d.addInput(term, input)
@@ -25,6 +28,14 @@ func (d *deriver) inputsOfScore(score *tree.Expr, input study.Input) (inputs []s
 		inputs = append(inputs, own)
 	}
 	return inputs
+}
+
+// checkBare refuses a score whose only term has a weighted sum inside it, as under LEAST or COALESCE. Those weights could not be fitted again.
+func checkBare(d *deriver, term *tree.Expr) {
+	if term.Find(func(part *tree.Expr) bool { return len(d.appendTerms(nil, part)) > 1 }) != nil {
+		syntax.Refuse(syntax.Unsupported, term.Offset, "%s must be a plain weighted sum, so that its coefficients can be fitted again: "+
+			"put LEAST, GREATEST, COALESCE or any other function around its terms, and not around the sum", syntax.LogOdds)
+	}
 }
 
 // appendTerms adds the different parts of a weighted sum, without their weights. A sum with no weights, such as a difference of years, is one term.

@@ -69,6 +69,17 @@ const (
 	afterEvents
 )
 
+// gone returns how many of the patients who leave a place of some days are not at risk in it.
+func (o order) gone(leaving, days float64) float64 {
+	switch {
+	case days > 1 && o == beforeEvents:
+		return leaving
+	case days > 1 && o == evenly:
+		return leaving * (days - 1) / (2 * days)
+	}
+	return 0
+}
+
 func (k *curves) riskSets(h histogram, o order) []riskSet {
 	return k.someRiskSets(h, o, 0, len(k.lastDays)-1, h[len(k.lastDays)], nil)
 }
@@ -83,13 +94,8 @@ func (k *curves) someRiskSets(h histogram, o order, first, last int, entering fl
 			ended += h[hadCompeting*len(k.root)+place]
 		}
 		entering += left + ended
-		set := riskSet{entering, entering, events, ended}
-		if days := float64(k.daysIn(place)); days > 1 && o == beforeEvents {
-			set.atRisk -= left
-		} else if days > 1 && o == evenly {
-			set.atRisk -= left * (days - 1) / (2 * days)
-		}
-		sets[place-first] = set
+		days := float64(k.daysIn(place))
+		sets[place-first] = riskSet{entering, entering - o.gone(left, days), events, ended, entering - o.gone(left+(ended-events), days)}
 	}
 	return sets
 }
@@ -263,7 +269,7 @@ func (k *curves) logRank(tests []Cell, first, own arm, variances []float64, nois
 	// addUp takes the risk sets of both groups from some place on.
 	addUp := func(of term, from int, firsts, owns []riskSet) (sum float64) {
 		for i := range min(len(firsts), clear-from) {
-			if atRisk := firsts[i].atRisk + owns[i].atRisk; atRisk > fewestAtRisk {
+			if atRisk := firsts[i].exposed + owns[i].exposed; atRisk > fewestAtRisk {
 				sum += of(firsts[i], owns[i], atRisk)
 			}
 		}
@@ -282,15 +288,15 @@ func (k *curves) logRank(tests []Cell, first, own arm, variances []float64, nois
 		return summed(of, k.riskSets(first.smooth, firstOrder), k.riskSets(own.smooth, ownOrder))
 	}
 	excess := func(first, own riskSet, atRisk float64) float64 {
-		return own.events - (own.events+first.events)*own.atRisk/atRisk
+		return own.events - (own.events+first.events)*own.exposed/atRisk
 	}
 	variance := func(first, own riskSet, atRisk float64) float64 {
 		events := first.events + own.events
-		return events * first.atRisk * own.atRisk * (atRisk - events) / (square(atRisk) * max(1, atRisk-1))
+		return events * first.exposed * own.exposed * (atRisk - events) / (square(atRisk) * max(1, atRisk-1))
 	}
 	// The noise in a place's events is also in its patients at risk. Their covariance adds this to the excess.
 	shared := func(first, own riskSet, atRisk float64) float64 {
-		return 2 / math.Pi * noise * (own.atRisk - first.atRisk) / square(atRisk)
+		return 2 / math.Pi * noise * (own.exposed - first.exposed) / square(atRisk)
 	}
 	counts, smooth := slices.Concat(first.counts, own.counts), slices.Concat(first.smooth, own.smooth)
 	var estimates []estimate

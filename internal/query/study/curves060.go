@@ -41,7 +41,7 @@ func (k curves060) riskSets(h histogram, sets []riskSet) []riskSet {
 		}
 		days := float64(k.dayOf(step) - int64(step)*k.every)
 		entering += left + ended
-		sets[step] = riskSet{entering, entering - left*(days-1)/(2*days), events, ended}
+		sets[step] = riskSet{entering: entering, atRisk: entering - left*(days-1)/(2*days), events: events, ended: ended}
 	}
 	return sets
 }

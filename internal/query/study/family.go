@@ -79,7 +79,11 @@ func newPoisson(c *call) *family {
 			f.outcome = followed.hasEvent()
 		}
 		f.exposure, f.mostExposure = clamp(time.value, 0, followed.until), followed.until
-		f.isKnown, f.offset = apply(cohort.And, f.isKnown, apply(cohort.Less, number(0), time.value)), portable.Log(daysInYear/float64(followed.until))
+		isFollowed := apply(cohort.AtMost, number(0), time.value) // an event on day 0 counts, though it adds no time
+		if c.is060 {
+			isFollowed = apply(cohort.Less, number(0), time.value)
+		}
+		f.isKnown, f.offset = apply(cohort.And, f.isKnown, isFollowed), portable.Log(daysInYear/float64(followed.until))
 	}
 	f.start = func(mean float64) (float64, float64, float64) {
 		return portable.Log(mean * float64(f.most)), mean / float64(f.most), mean * float64(f.most)

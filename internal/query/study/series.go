@@ -97,6 +97,8 @@ type riskSet struct {
 	entering float64 // patients who were followed into it
 	// atRisk counts those who were censored in it for the part of its days that they were followed, if those ends are spread evenly.
 	atRisk, events, ended float64
+	// exposed is atRisk for the event alone, to which a competing event is one more way to leave.
+	exposed float64
 }
 
 func (k *series) dayOf(step int) int64 { return min(k.until, int64(step+1)*k.every) }

@@ -162,3 +162,37 @@ func TestAnOutcomeWithNoNameIsShownByItsPlace(t *testing.T) {
 		t.Errorf("it is called %q", name)
 	}
 }
+
+func TestARateModelCountsTheEventsOfDay0(t *testing.T) {
+	var arms, days, events []int64
+	for patient := range int64(4000) { // a tenth of each arm has the event late, and as many again of the treated have it at once
+		arm, kind := patient%2, patient/2%10
+		time, event := int64(100), int64(0)
+		if kind == 0 || kind == 1 && arm == 1 {
+			time, event = 100*(1-kind), 1
+		}
+		arms, days, events = append(arms, arm), append(days, time), append(events, event)
+	}
+	result := exactly("poisson_regression", nil, studytest.Test("event", events).As("outcome"), studytest.Number("days", 0, 100, days).As("time"), studytest.Test("arm", arms).As("covariates"))
+	if ratio := valuesOf(result, "rate_ratio", 1)[0]; math.Abs(ratio-2/0.9) > 0.05 {
+		t.Errorf("the rate ratio is %v", ratio)
+	}
+}
+
+func TestTheLogRankTestTakesACompetingEventForCensoring(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	var arms, days, events, switches []int64
+	for patient := range int64(40_000) {
+		arm := patient % 2
+		event, leaving := int64(1+400*random.ExpFloat64()), int64(1+[]float64{5000, 100}[arm]*random.ExpFloat64())
+		time, flag := min(event, leaving, 1825), map[bool]int64{true: 1}
+		arms, days, events, switches = append(arms, arm), append(days, time), append(events, flag[event == time]), append(switches, flag[event != time && leaving == time])
+	}
+	columns := []studytest.Column{studytest.Test("arm", arms).As("by"), studytest.Number("days", 0, 1825, days).As("time"), studytest.Test("event", events).As("event")}
+	pOf := func(columns ...studytest.Column) float64 {
+		return valuesOf(exactly("kaplan_meier", map[string][]float64{"every": {365}}, columns...), "log_rank_p", 9)[0]
+	}
+	if with, without := pOf(append(columns, studytest.Test("switch", switches).As("competing"))...), pOf(columns...); math.Abs(with-without) > 0.02 {
+		t.Errorf("p is %v, and %v if those patients are censored", with, without)
+	}
+}
