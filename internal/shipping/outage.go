@@ -17,6 +17,8 @@ const (
 	longestTurnGap = 250 * time.Millisecond
 	// longestCall is the most that a call counts as having taken, since the node may have paused or its clock jumped.
 	longestCall = time.Minute
+	// A slow call is forgotten by one part in slowCallFades with each later one, since an uneven vault has quick calls too.
+	slowCallFades = 8
 )
 
 // A wait is the time since the vault last owed a leader nothing.
@@ -52,7 +54,7 @@ func (l *leader) watchForOutage(sinceLastTurn time.Duration) {
 	}
 	l.unchecked = false
 	mayUseAllowance := l.failed && l.isVerified()
-	slow := l.calling && l.failures == 0 && !l.mayUseAllowance && !l.passed(2*l.lastCall, l.calledAt)
+	slow := l.calling && l.failures == 0 && !l.mayUseAllowance && !l.passed(2*l.slowCall, l.calledAt)
 	if l.history.Applied == nil || l.outage && slow == l.slow && (l.mayUseAllowance || !mayUseAllowance) {
 		return
 	}
@@ -66,7 +68,8 @@ func (l *leader) watchForOutage(sinceLastTurn time.Duration) {
 // noteSuccess follows a reading or swap of the record. See journal/slow-vaults.md.
 func (l *leader) noteSuccess() {
 	l.lastCall = min(l.now.Sub(l.calledAt).Abs(), longestCall)
-	l.Machine.CallTook(l.lastCall)
+	l.slowCall = max(l.lastCall, l.slowCall-l.slowCall/slowCallFades)
+	l.Machine.CallTook(l.slowCall)
 }
 
 func (l *leader) awaitsFirstReading() bool {

@@ -159,6 +159,20 @@ func TestAVaultIsOnlySlowWhileItKeepsItsPace(t *testing.T) {
 	}
 }
 
+func TestAnUnevenVaultIsSlowThoughItsLastCallWasQuick(t *testing.T) {
+	m := startShipping(t)
+	for _, pace := range []time.Duration{4 * time.Second, time.Second} {
+		m.log()
+		for m.idle(pace); len(m.pending) > 0; {
+			m.runOne()
+		}
+	}
+	m.log()
+	if m.idle(4 * time.Second); !m.slow {
+		t.Errorf("outage: %t, slow: %t", m.outage, m.slow)
+	}
+}
+
 func TestAMachineHearsOfTheHeadThatItsLogHasNoted(t *testing.T) {
 	m := startShipping(t)
 	m.log()
