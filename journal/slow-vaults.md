@@ -7,13 +7,13 @@ An aimed run of the simulation now makes every call take 4, 8, 13 or 28 seconds.
 
 ## The rule
 
-The shipper times each call on the record. While no call has failed, and the present one has not taken twice as long as the last, the vault is *slow*.
+The shipper times each call on the record. While no call has failed, and the present one has not taken twice as long as [the slow ones before it](bugs/uneven-vault-starves-wide-jobs.md), the vault is *slow*.
 
 - Replies leave as in an outage with no allowance: without a seed, or as "unknown" or 503. So callers are not kept waiting, and the safety argument is the same.
 - Claims fit as usual. A job is charged, and is `finishing` until the vault has its charge.
 - A yes waits until it is shipped, and a home waits three of its own calls longer for it.
 
-The first long call is still an outage, and so is one that takes over twice as long as the last. So a vault that hangs still stops new charges after three seconds, unless it was slow already.
+The first long call is still an outage, and so is one that takes over twice as long as those. So a vault that hangs still stops new charges after three seconds, unless it was slow already.
 
 ## What it costs
 

@@ -17,8 +17,6 @@ const (
 	longestTurnGap = 250 * time.Millisecond
 	// longestCall is the most that a call counts as having taken, since the node may have paused or its clock jumped.
 	longestCall = time.Minute
-	// A slow call is forgotten by one part in slowCallFades with each later one, since an uneven vault has quick calls too.
-	slowCallFades = 8
 )
 
 // A wait is the time since the vault last owed a leader nothing.
@@ -54,7 +52,7 @@ func (l *leader) watchForOutage(sinceLastTurn time.Duration) {
 	}
 	l.unchecked = false
 	mayUseAllowance := l.failed && l.isVerified()
-	slow := l.calling && l.failures == 0 && !l.mayUseAllowance && !l.passed(2*l.slowCall, l.calledAt)
+	slow := l.calling && l.failures == 0 && !l.mayUseAllowance && !l.passed(2*l.slowCall.Took(), l.calledAt)
 	if l.history.Applied == nil || l.outage && slow == l.slow && (l.mayUseAllowance || !mayUseAllowance) {
 		return
 	}
@@ -68,8 +66,8 @@ func (l *leader) watchForOutage(sinceLastTurn time.Duration) {
 // noteSuccess follows a reading or swap of the record. See journal/slow-vaults.md.
 func (l *leader) noteSuccess() {
 	l.lastCall = min(l.now.Sub(l.calledAt).Abs(), longestCall)
-	l.slowCall = max(l.lastCall, l.slowCall-l.slowCall/slowCallFades)
-	l.Machine.CallTook(l.slowCall)
+	l.slowCall.Note(l.lastCall)
+	l.Machine.CallTook(l.slowCall.Took())
 }
 
 func (l *leader) awaitsFirstReading() bool {

@@ -201,9 +201,9 @@ type leader struct {
 	swappedAt time.Time     // when the last swap began
 	landedAt  time.Time     // when the last one began that succeeded
 	lastCall  time.Duration // how long the last call on the record took that succeeded
-	slowCall  time.Duration // the longest of the recent ones, which fades
-	unchecked bool          // the first reading has neither ended nor taken too long
-	fence     string        // why the group is fenced; only a record that the leader may replace ends that
+	slowCall  SlowCall
+	unchecked bool   // the first reading has neither ended nor taken too long
+	fence     string // why the group is fenced; only a record that the leader may replace ends that
 	fault     string
 
 	shipped *Note // the last record that the machine was told of

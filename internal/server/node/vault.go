@@ -33,7 +33,9 @@ import (
 const VaultFile = "vault.yaml"
 
 const (
-	vaultCheckTimeout = 4 * time.Second
+	// A check gets three times as long as the slow ones before it, within these bounds. Otherwise the nodes
+	// take turns to find an uneven vault out of reach, and keep handing their groups to each other.
+	vaultCheckTimeout, longestVaultCheck = 4 * time.Second, 15 * time.Second
 	// A node checks the vault every second, or less often in a cluster of over 20 nodes.
 	vaultCheckSpacing = 50 * time.Millisecond
 )
@@ -109,6 +111,7 @@ type vaultLink struct {
 	delay     atomic.Int64                // the time.Duration of the last check that passed
 	reached   atomic.Bool                 // by the last check, or there was no vault to reach
 	lastCheck time.Duration               // how long the last that passed took; only watchVault uses it
+	slowCheck shipping.SlowCall           // likewise
 	// unwritable is set while the vault can be read, and refuses this node's writes.
 	unwritable atomic.Pointer[vaultOutage]
 	route      atomic.Pointer[vaultRoute]
@@ -274,7 +277,7 @@ func (n *node) checkVault(ctx context.Context) {
 	began, opened := time.Now(), n.vault.reopen()
 	err := opened.err
 	if err == nil {
-		checking, cancel := context.WithTimeout(ctx, vaultCheckTimeout)
+		checking, cancel := context.WithTimeout(ctx, min(max(vaultCheckTimeout, 3*n.vault.slowCheck.Took()), longestVaultCheck))
 		defer cancel()
 		if _, err = opened.vault.Check(checking); err == nil && opened.vault.KeepsVersions() {
 			_ = opened.vault.Put(checking, vault.WriteProbe, nil) // only a write shows that versioning has been suspended
@@ -283,6 +286,7 @@ func (n *node) checkVault(ctx context.Context) {
 	if took := time.Since(began); err == nil {
 		n.admission.Loans.SetVaultWait(min(took, n.vault.lastCheck)) // one slow call says nothing of the distance
 		n.vault.lastCheck = took
+		n.vault.slowCheck.Note(took)
 	}
 	n.vault.reached.Store(err == nil || err == vault.ErrNone)
 	switch outage := n.vault.outage.Load(); {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"ration/internal/shipping"
@@ -26,17 +25,17 @@ type files struct {
 	store vault.Store
 }
 
-// writePatience is twice what the process's last write took, or was waited for. Without it, a store
+// slowWrite is how long the process's recent writes took, or were waited for. Without it, a store
 // that takes longer than leastWriteTimeout would have each write given up just before it ends.
-var writePatience atomic.Int64
+var slowWrite shipping.SlowCall
 
 func (f files) write(data []byte, call func(context.Context) error) error {
 	began, forSize := time.Now(), time.Duration(len(data))*time.Second/slowestBytesPerSecond
-	ctx, cancel := context.WithTimeout(f.ctx, min(max(leastWriteTimeout, time.Duration(writePatience.Load())), readTimeout)+forSize)
+	ctx, cancel := context.WithTimeout(f.ctx, min(max(leastWriteTimeout, 2*slowWrite.Took()), readTimeout)+forSize)
 	defer cancel()
 	err := call(ctx)
 	if err == nil || errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		writePatience.Store(int64(2 * time.Since(began)))
+		slowWrite.Note(time.Since(began))
 	}
 	return err
 }

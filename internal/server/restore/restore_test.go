@@ -105,8 +105,20 @@ func (s slowStore) Put(ctx context.Context, name string, data []byte) error {
 	}
 }
 
+func TestAQuickWriteDoesNotCutTheNextSlowOneShort(t *testing.T) {
+	defer func() { slowWrite = shipping.SlowCall{} }()
+	synctest.Test(t, func(t *testing.T) {
+		quick := vault.NewMemory()
+		for Files(t.Context(), slowStore{quick}).Put("file", nil) != nil {
+		}
+		if err := errors.Join(Files(t.Context(), quick).Put("file", nil), Files(t.Context(), slowStore{quick}).Put("file", nil)); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestAStoreWhoseWritesAreAllSlowIsWaitedFor(t *testing.T) {
-	defer writePatience.Store(0)
+	defer func() { slowWrite = shipping.SlowCall{} }()
 	synctest.Test(t, func(t *testing.T) {
 		files := Files(t.Context(), slowStore{vault.NewMemory()})
 		for try := range 5 {
