@@ -9,7 +9,7 @@ import (
 )
 
 // The manual keeps the checkout's layout, so that the links between its pages work.
-var manualPatterns = []string{"README.md", "CHANGELOG.md", "docs/*", "deploy/alerts.yml", "deploy/kubernetes/*", "verifier/verify.py"}
+var manualPatterns = []string{"README.md", "CHANGELOG.md", "docs/*", "examples/omop/*", "deploy/alerts.yml", "deploy/kubernetes/*", "verifier/verify.py"}
 
 // fileLink matches a Markdown link to another file of the repository. It captures the text and the path.
 var fileLink = regexp.MustCompile(`\[([^][]*)\]\(([^():#\s]+)(?:#[^)]*)?\)`)
