@@ -73,3 +73,19 @@ Vetoes, intents and stand-ins came after these runs, and change what shards writ
 2. Does a zone's cut, which now brings vetoes, still cost no wrong answer and leave a ledger that verifies?
 
 A quarter of the target answers both: 50 machines, 10 shards and 1.25 billion rows. Each machine then has as many rows and replicas as at full size, and one MinIO server holds the vault.
+
+Release 0.6.0 loaded the rows, and the builds took turns from a copy of those disks. The release was at the fix for hung disks, before its last changes to slow vaults. Each peak is 12 s with 120 clients.
+
+| Build, in order | 50 jobs/s: median; p99, ms | Peaks |
+|---|---|---|
+| 0.6.0 | 184; 681 | 73; 76 |
+| The release | 124; 414 | 97; 99 |
+| 90b61994 | 134; 418 | 97; 94 |
+| 0.6.0 | 190; 821 | 83; 76 |
+| The release | 146; 546 | 94; 92 |
+
+So the later fixes cost nothing that these runs can show, and the peak is 1.24 times that of 0.6.0. The peaks are lower than on 200 machines for all builds, and I did not look for why. IDs were bound, so intents played little part.
+
+A zone was then cut off for 25 s at 50 jobs a second. All 3,612 jobs were answered, the slowest in 1.6 s, and the export verified with all answers. Charges were checked against the ledger, but no value against the exact one.
+
+The first run of 0.6.0 was replayed by the newer program, whose check then expected its own prices, and failed. With 0.6.0's program it passed. One start was void, since the nodes' shared memory showed them that their disks had been put back.
