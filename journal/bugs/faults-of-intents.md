@@ -8,7 +8,7 @@
 | With an allowance and a store that took 1.1 s a call, one ID paid twice. | Any failure counted as an outage. | Only the node's own verdict of an outage does. | `slow-vault-lets-an-id-pay-twice.py` |
 | A list showed a paid job as `unavailable`. | It preferred the intent of a try that had lost the ID. | An intent is listed only if the index has no job under its ID. | `list-shows-a-refused-try-in-place-of-the-paid-job.py` |
 
-**Cost.** With an allowance, while a shard is down and the vault has just gone silent, a job with a self-chosen ID can wait 10 s, and not 2.
+**Cost.** With an allowance, while a shard is down and the vault has just gone silent, a job with a self-chosen ID can wait up to 20 s, and not 2.
 
 ## A vault that refused only writes
 
@@ -20,6 +20,27 @@
 
 **Fix.** Every call that fails is tried through the home's nodes. The vault counts as out if they all fail too, unless time ran out first. So a slow vault still excuses nothing. The script is `read-only-vault-refuses-own-ids-under-an-allowance.py`, and the table's first three still say right.
 
+## A vault of four seconds a call
+
+**Found by** a tester of the core.
+
+**How it showed.** Under default settings, with one shard down, a bound ID was answered and a self-chosen one got 503 at every try. Release 0.6.0 answered both.
+
+**Cause.** A node's check of the vault ends after four seconds, so the node took it for an outage and never tried the intent. And the write and the listing together had only 10 s. More time alone did not help, and nor did trying alone.
+
+**Fix.** With no allowance, a vault whose check only timed out is still tried, for 20 s. A vault of ten seconds a call will still fail this way.
+
+**Cost.** While the vault is silent and a shard is down, a self-chosen ID gets its 503 after up to 20 s, and not at once. In any silent outage it can wait 2 s more for its 202.
+
+**Test.** `slow-vault-refuses-own-ids-while-a-shard-is-down.py`, which the suite runs only with `-large`.
+
+## A refused try hid a paid job from the list
+
+**Found by** a tester of the promises. The fix in the table's third row had caused it.
+
+A job was paid while its index was down, and then its home went down. Another request under its ID got 503, but left a claim at the index. The list dropped the paid job's intent because of that claim, and the claim because it had no job.
+Now an intent is dropped only if some claim has a job, or a home that is silent. The script is `refused-try-hides-a-paid-job-from-the-list.py`. A first try failed the third row's script, probably because the claims that an index returns have no ID to look up.
+
 ## A slow vault kept two shards writing
 
 **Found by** a run of the whole CI, in `TestAJobAcrossShardsRunsOverAVaultWhoseWritesTakeTwelveSeconds`.
@@ -27,7 +48,7 @@
 **How it showed.** A job across shards still waited after five minutes. In twelve more runs it took 104 to over 260 s, where eight runs from before intents all took about 115.
 
 **Cause.** A home tells a shard its IDs again until an acknowledgement is shipped. Over a slow vault none is, so it did that every two seconds, and each time cost a write. With no repeats, eight runs took 98 to 112 s. Turning off vetoes, sweeps or intents' files changed nothing.
-Why a further write can keep such a job waiting for minutes **was not traced,** so steady traffic over such a vault may do the same.
+Why a further write can keep such a job waiting for minutes **was not traced.** A tester later ran steady traffic over even delays of 4 and 7 s, and jobs took under 45 s. [Uneven delays](uneven-vault-starves-wide-jobs.md) did starve them.
 
 **Fix.** A home repeats nothing until its own vault has been prompt for two minutes. A shard also says if its vault is only slow, and the home then waits three.
 That second rule alone left runs of up to 292 s among 16. So did a pause that grew with every try.

@@ -33,7 +33,7 @@ var intentName = regexp.MustCompile(`^ids/\d+/[0-9a-f]{32}/(\d+)_[0-9a-f]+$`)
 
 const (
 	// A job waits briefPatience for the vault if it can do without it, and otherwise longPatience.
-	briefPatience, longPatience = 2 * time.Second, 10 * time.Second
+	briefPatience, longPatience = 2 * time.Second, 20 * time.Second
 	// mostTickets bounds the intents of one submission. A ticket lapses only with a sweep or a change of leader.
 	mostTickets = 4
 	// mostIntentsRead bounds what one list of jobs reads of the vault.
@@ -146,11 +146,15 @@ func (in *Intents) Unlisted(ctx context.Context, user *catalog.User, homes []int
 	found := make([]*pb.Listing, min(len(names), mostIntentsRead))
 	_ = in.inParallel(ctx, len(found), func(i int) error { // the list says that it may be incomplete
 		id, _, err := files.Get(names[i])
-		home := uint32(in.homeIn(names[i]))
-		if len(id) > 0 && len(in.client.claimsOf(ctx, user, string(id))) == 0 { // or else it is listed, or lost its ID to one that is
-			found[i] = &pb.Listing{Id: string(id), Home: home}
+		if len(id) == 0 {
+			return err
 		}
-		return err
+		lookUp := func(home int) (*Job, error) { return in.client.lookUp(ctx, user, home, string(id)) }
+		// A refused try leaves a claim with no job. Any other is listed by the index, if only as unavailable.
+		if job, err := standingAmong(in.client.claimsOf(ctx, user, string(id)), lookUp); job == nil && err == nil {
+			found[i] = &pb.Listing{Id: string(id), Home: uint32(in.homeIn(names[i]))}
+		}
+		return nil
 	})
 	if err := ctx.Err(); err != nil {
 		return nil, err

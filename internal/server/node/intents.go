@@ -15,9 +15,15 @@ import (
 // sweepInterval is the pause between two sweeps of intents. One that finds any costs each shard a write to the vault.
 const sweepInterval = 20 * time.Second
 
-// filesInReach fail at once in an outage.
+// filesInReach fail at once in an outage. But if no job can run without the vault, one whose check was only too slow is still tried.
 func (l *vaultLink) filesInReach(ctx context.Context) shipping.Files {
-	return restore.Files(ctx, vault.Finder(func(context.Context) (vault.Store, error) { return l, l.Outage() }))
+	return restore.Files(ctx, vault.Finder(func(context.Context) (vault.Store, error) {
+		outage, attached := l.Outage(), l.attached()
+		if errors.Is(outage, context.DeadlineExceeded) && attached != nil && attached.Allowance == catalog.NoAllowance {
+			return l, nil
+		}
+		return l, outage
+	}))
 }
 
 // intentFiles is a client.Vault.
