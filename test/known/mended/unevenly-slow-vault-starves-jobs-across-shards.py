@@ -1,4 +1,4 @@
-"""Over a vault whose calls all succeed, in 0.5 to 4.5 seconds, jobs across 26 shards waited for over five minutes.
+"""Over a vault whose calls took 0.5 to 4.5 seconds, jobs across 26 shards waited for over five minutes.
 
 Two narrow jobs a second keep the shards writing. Five jobs over a year fit a thousand times over. In the
 control every call takes 4.5 s, so the vault is slower throughout.
