@@ -297,7 +297,7 @@ func TestAnEffectIsNotConfoundedByTheErrorsOfAGivenScore(t *testing.T) {
 	rows := rowsOf(dataset, lines...)
 	// A cheap fit has all but missed the disease and the second site.
 	const score = "-0.2 + 0.001 * (age - 50) + sick::int * 0.05 - CASE site WHEN 'a' THEN 0 WHEN 'b' THEN 0.01 ELSE 0.02 END"
-	for _, given := range []string{score, "score"} {
+	for _, given := range []string{score, "score", "LEAST(GREATEST(score, -5), 5)", "COALESCE(score, 0)"} {
 		sql := "WITH c AS (SELECT DISTINCT ON (patient_id) *, " + score + " AS score FROM t ORDER BY patient_id, day) " +
 			"SELECT * FROM adjusted_effect(c, treatment => drug, time => days, event => died, log_odds => " + given + ")"
 		plan, seed := must(Prepare(must(Parse(sql)), dataset, year2026, privacy.Ask{Rho: "5"})), clinic.SeedOf(1)
@@ -309,14 +309,29 @@ func TestAnEffectIsNotConfoundedByTheErrorsOfAGivenScore(t *testing.T) {
 	}
 }
 
-func TestAScoreWhoseSumIsInsideAFunctionIsRefused(t *testing.T) {
-	dataset := eventsOf("age: {type: integer, min: 0, max: 99}, sick: {type: boolean}, drug: {type: boolean}, days: {type: integer, min: 0, max: 365}, died: {type: boolean}")
+func TestAScoreIsRefusedIfSomeOfItsCoefficientsCannotBeFitted(t *testing.T) {
+	t.Parallel()
+	dataset := eventsOf("age: {type: integer, min: 0, max: 99}, pulse: {type: integer, min: 0, max: 250, nullable: true}, sick: {type: boolean}, " +
+		"born: {type: date, min: 1920-01-01, max: 2020-01-01}, drug: {type: boolean}, days: {type: integer, min: 0, max: 365}, died: {type: boolean}")
 	const effect = "SELECT * FROM adjusted_effect((SELECT DISTINCT ON (patient_id) * FROM t ORDER BY patient_id, day), treatment => drug, time => days, event => died, log_odds => %s)"
 	const sum = "-2.2 + 0.03 * age + 0.1 * sick::int"
-	for _, score := range []string{"LEAST(GREATEST(" + sum + ", -5), 5)", "COALESCE(" + sum + ", 0)", "1 + 0.5 * ROUND(" + sum + ", 2)"} {
+	for _, score := range []string{
+		"1 + 0.5 * ROUND(" + sum + ", 2)", "ROUND((3 * age + 10 * sick::int) / 100.0, 2)", "COALESCE(" + sum + " + 0.01 * pulse, 0)",
+		"LEAST(" + sum + ", 5) + 0.01 * pulse", "GREATEST(0.03 * age, 0.5 * sick::int)", "CASE WHEN " + sum + " > 0 THEN 1 ELSE -1 END + 0.01 * pulse",
+		"CASE WHEN sick THEN -2 + 0.03 * age ELSE -1 + 0.02 * age END", "age * CASE WHEN sick THEN 0.03 ELSE 0.02 END", "(0.02 + 0.01 * sick::int) * age",
+		"0.03 * age + LEAST(CASE WHEN sick THEN 0.3 WHEN pulse > 99 THEN 0.1 ELSE 0 END, 5)",
+	} {
 		wantRefused(t, dataset, fmt.Sprintf(effect, score), syntax.Unsupported)
 	}
-	must(Prepare(must(Parse(fmt.Sprintf(effect, "-2.2 + 0.03 * LEAST(age, 90) + 0.1 * COALESCE(sick::int, 0)"))), dataset, year2026, hugeRho))
+	for _, term := range []string{
+		"LEAST(age, 90)", "COALESCE(pulse, 70)", "age * sick::int", "(age - 60) * (age - 60)", "LEAST(0.1 * age, 9)", "(pulse > 1.5 * age)::int",
+		"age * CASE WHEN sick THEN 1 ELSE 0 END", "LEAST(2 * sick::int + CASE WHEN age > 75 THEN 2 ELSE 0 END, 3)", "ROUND(pulse / 3.0 + 2 * age / 3.0)",
+		"GREATEST((day - born) / 365.25 - 65, 0)", "EXTRACT(YEAR FROM AGE(day, born))", "CASE WHEN age > 65 THEN age - 65 ELSE 0 END",
+	} {
+		t.Run(term, func(*testing.T) {
+			must(Prepare(must(Parse(fmt.Sprintf(effect, "-2.2 + 0.1 * sick::int + 0.03 * "+term))), dataset, year2026, hugeRho))
+		})
+	}
 }
 
 func TestAScoreIsSplitOnlyWhereItIsLinear(t *testing.T) {

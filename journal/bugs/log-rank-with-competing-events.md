@@ -10,4 +10,7 @@
 
 **Cost.** The test allows for any order of those events within a part too, so it is as cautious as with that much censoring.
 
+In six settings with equal hazards, it found a difference in 0 to 8 of 100 cohorts, and in 3% of all. The three settings with yearly steps and heavy switching gave 0, so there it has lost power.
+With steps of 90 days, it found hazard ratios of 1.2 and 1.3 in all of 200 cohorts of 20,000.
+
 **Test.** `TestTheLogRankTestTakesACompetingEventForCensoring` got 0.004 for 0.74 without the fix.

@@ -196,3 +196,12 @@ func TestTheLogRankTestTakesACompetingEventForCensoring(t *testing.T) {
 		t.Errorf("p is %v, and %v if those patients are censored", with, without)
 	}
 }
+
+func TestTableOneTellsNullsFromAValueCalledMissing(t *testing.T) {
+	smoking := studytest.Text("smoking", []string{"yes", "missing"}, []int64{0, 1, cohort.Null}).As("covariates")
+	smoking.MayBeNull, smoking.ShowsNull = true, true
+	result := exactly("table_one", nil, smoking)
+	if value, null := result.At(2, "level").Value.Text(), result.At(3, "level").Value.Text(); value != "missing" || null != "missing (NULL)" {
+		t.Errorf("the levels are %q and %q", value, null)
+	}
+}

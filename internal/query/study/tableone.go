@@ -184,8 +184,14 @@ type summary struct {
 // isMean is false for the number of patients.
 func (s summary) isMean() bool { return s.mean != estimate{} }
 
-// missingLevel is the level of a characteristic's NULLs.
-const missingLevel = "missing"
+// missingLevel returns the level of a characteristic's NULLs, which is none of its own.
+func (c *characteristic) missingLevel() Cell {
+	name := "missing"
+	for !c.is060 && slices.Contains(c.levels, text(name).Value) {
+		name += " (NULL)"
+	}
+	return text(name)
+}
 
 func (t *tableOne) Result(passes []Noisy) (table Table) {
 	vector, noise := passes[0].counts()
@@ -215,7 +221,7 @@ func (t *tableOne) Result(passes []Noisy) (table Table) {
 		for i, value := range c.levels {
 			level := Cell{Value: value}
 			if value.IsNull() {
-				level = text(missingLevel)
+				level = c.missingLevel()
 			}
 			addRows(c.Name, level, func(sums []float64) summary { return c.ofLevel(i, sums, noise) })
 		}
@@ -223,7 +229,7 @@ func (t *tableOne) Result(passes []Noisy) (table Table) {
 			addRows(c.Name, noLevel, func(sums []float64) summary { return c.ofNumber(sums, noise) })
 		}
 		if c.levels == nil && c.ShowsNull {
-			addRows(c.Name, text(missingLevel), func(sums []float64) summary {
+			addRows(c.Name, c.missingLevel(), func(sums []float64) summary {
 				return ofShare(2*sums[c.nullCoordinate()], 4*noise, estimate{value: sums[0], noise: noise})
 			})
 		}
