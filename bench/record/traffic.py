@@ -6,7 +6,6 @@ import json
 import random
 import threading
 import time
-import traceback
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -15,6 +14,7 @@ from typing import Any
 import patients
 from machines import Site
 from patients import DAYS, Rows, date
+from session import Recorder
 
 Job = dict[str, Any]
 
@@ -24,11 +24,10 @@ def final(status: int, text: str) -> str | None:
     return reply["state"] if "id" in reply else None
 
 
-class Traffic:
+class Traffic(Recorder):
     def __init__(self, site: Site) -> None:
-        self.site, self.ending, self.abandoned = site, threading.Event(), threading.Event()
-        self._lock, self._record = threading.Lock(), (site.folder / "record.jsonl").open("w", buffering=1)
-        self._threads: list[threading.Thread] = []
+        super().__init__(site.folder)
+        self.site, self.abandoned = site, threading.Event()
         self._numbers = itertools.count()
         self.tokens: dict[str, str] = {}
         self.jobs: list[Job] = []
@@ -37,22 +36,6 @@ class Traffic:
         self.sites, self.allowed = 3, True
         self.weeks = [first for first in range(21, DAYS - 14, 28)]  # each crosses into another shard
         self.weeks += [first + 14 for first in self.weeks[:-1]]
-
-    def note(self, event: str, **fields: Any) -> None:
-        line = json.dumps({"event": event, "time": time.time(), **fields})
-        with self._lock:
-            self._record.write(line + "\n")
-
-    def repeat(self, step: Callable[[], Any], pause: float) -> None:
-        def work() -> None:
-            try:
-                while not self.ending.wait(pause):
-                    step()
-            except Exception:
-                self.note("problem", what=traceback.format_exc())
-
-        self._threads.append(threading.Thread(target=work, daemon=True))
-        self._threads[-1].start()
 
     def end(self) -> None:
         self.ending.set()

@@ -15,11 +15,11 @@ from cluster import Cluster
 SETTLE_SECONDS = 300
 
 
-class Session:
-    def __init__(self, cluster: Cluster, folder: Path) -> None:
-        self.cluster, self.folder = cluster, folder
+class Recorder:
+    """A record of events, and the threads that write it."""
+
+    def __init__(self, folder: Path) -> None:
         self.ending = threading.Event()  # begin nothing new
-        self.deadline = float("inf")  # give up what is under way
         self._lock = threading.Lock()
         self._record = (folder / "record.jsonl").open("w", buffering=1)
         self._threads: list[threading.Thread] = []
@@ -28,12 +28,6 @@ class Session:
         line = json.dumps({"event": event, "time": time.time(), **fields})
         with self._lock:
             self._record.write(line + "\n")
-
-    def user(self, name: str, role: str) -> str:
-        return self.cluster.must("user", "add", name, "--role", role)["token"]
-
-    def in_time(self) -> bool:
-        return time.time() < self.deadline
 
     def repeat(self, step: Callable[[], Any], pause: float) -> None:
         """Has a thread take the step again and again until the round ends."""
@@ -47,6 +41,19 @@ class Session:
 
         self._threads.append(threading.Thread(target=work, daemon=True))
         self._threads[-1].start()
+
+
+class Session(Recorder):
+    def __init__(self, cluster: Cluster, folder: Path) -> None:
+        super().__init__(folder)
+        self.cluster, self.folder = cluster, folder
+        self.deadline = float("inf")  # give up what is under way
+
+    def user(self, name: str, role: str) -> str:
+        return self.cluster.must("user", "add", name, "--role", role)["token"]
+
+    def in_time(self) -> bool:
+        return time.time() < self.deadline
 
     def end(self) -> None:
         self.ending.set()
