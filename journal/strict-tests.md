@@ -61,6 +61,10 @@ Every statistical test here has fixed seeds, so none fails by chance while the c
 | Five harnesses let a mark be gone before they delete it. | | No check rests on that. |
 | The limit on a type's methods | | Stricter: the old count stands, beside a new one. |
 | All the others | | They only add cases, or options that are off unless a test sets them. |
+| **Changed since e5bbedae** | | |
+| `TestOnlyAnAnswerThatSampler1GotRightCanBeReused` now has a cap that leaves noise. | | Right, by reading: an answer with no noise may have lost digits, which a script of its own covers. |
+| The console's test of an abandoned job mocks `answer_unavailable`, for `finishing`. | | As strict, by reading: a new case has `finishing`. |
+| Three new scripts of slow vaults and hung disks are marked `large`. | Not run | Nothing is weaker, but the suite skips them. Short tests cover a home that can't commit, and a quick write between slow ones. |
 
 ## Tests that had never been seen to fail
 
