@@ -59,6 +59,7 @@ Two things are still estimates: *R* of a number, which comes from its spread and
 | A line's survey has the outcome's square | The bounds widened as if the deviation were an eighth of the range. At 1,000 times the usual cost, intervals were 1.97 times as wide as R's, and are now 1.17. |
 
 What failed: the step's size, summed over all axes, declared three of six fits with nine unused levels unsettled, since noise alone makes it long there. It is now cut along each axis.
+A text's first level, which has no term, [needed a reading of its own](bugs/first-of-many-levels.md).
 And cutting one term's step left the constant making up for the whole of it, which moved an intercept by 6.
 
 ## Rates

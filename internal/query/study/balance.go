@@ -156,16 +156,17 @@ func (m *model) varianceOf(cert *certificate, s slope, others float64, withSampl
 		sum += float64(variance * (square(part) - s.noise))
 		doubt += float64(square(variance) * s.noise * (float64(2*s.noise) + float64(4*max(0, square(part)-s.noise))))
 	}
-	noise, sampling := cert.noiseAlong([]float64{1}), 0.0
+	constant, sampling := make([]float64, len(s.vector)), 0.0
+	constant[0] = 1
 	if withSampling {
 		sampling = 1
 	}
-	add(noise/square(square(c.constant)*c.total)+sampling/(square(c.constant)*c.total), s.vector[0], math.Inf(1))
+	add(cert.noiseAlong(constant)/square(square(c.constant)*c.total)+sampling/(square(c.constant)*c.total), s.vector[0], math.Inf(1))
 	centred, rounding := c.centred(s.vector), c.centred(m.lostByRounding(cert.fit))
 	for _, a := range c.axes {
-		value := max(a.value, c.edge)
+		value, noise := max(a.value, c.edge*a.doubt), cert.noiseOn(a)
 		variance := (noise + square(dot(a.direction, rounding))) / square(value)
-		if a.value >= c.edge {
+		if !c.mayBeFlat(a) {
 			variance += sampling / value
 		}
 		// An axis that noise hides has few patients, however large the noise of its score is.
@@ -178,6 +179,9 @@ func (m *model) varianceOf(cert *certificate, s slope, others float64, withSampl
 		if left := min(square(reach)/2, 1) / (t.decay * t.combination[1+j]); !t.isFlat {
 			add(square(left), centred[j], square(left*c.entries[j][j]))
 		}
+	}
+	for _, e := range cert.joint { // its whole length is the interval's reach, which is two deviations
+		add(e.variance/4, dot(e.direction, centred), e.patients)
 	}
 	if short, patients := cert.shortfall(); dot(short, short) > 0 {
 		add(dot(short, short), dot(short, centred)/math.Sqrt(dot(short, short)), square(patients))
@@ -202,7 +206,7 @@ func (cert *certificate) shortfall() (short []float64, patients float64) {
 	}
 	score := c.centred(cert.score)
 	for _, a := range c.axes {
-		left += float64(max(0, 1-a.value/c.edge) * dot(a.direction, score) * dot(a.direction, short))
+		left += float64(max(0, 1-a.value/(c.edge*a.doubt)) * dot(a.direction, score) * dot(a.direction, short))
 	}
 	// The step that is left counts for half, since an interval reaches two deviations.
 	further := 1 + max(0, left)/(2*max(curvature, math.Sqrt(2*c.noise*fourthPowers)))

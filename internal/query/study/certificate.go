@@ -18,6 +18,7 @@ type certificate struct {
 	// straight is that step, and bent the best guess at the true one.
 	straight, bent []float64
 	terms          []termBound // but for the constant
+	joint          []jointError
 	// curving is the variance that the step's own curve adds to each coordinate of the score, for a curvature of 1.
 	curving float64
 	// meanDecay is that of the mean predictor.
@@ -40,7 +41,7 @@ const mostDecay = 0.9
 // close reads a fit's closing passes.
 func (m *model) close(f *fit, passes []Noisy) {
 	residualUnit, curvatureUnit := m.units(f.room)
-	f.curvature.update(m.reading(passes[closingPass], float64(m.scoreWeights[closingPass-1]), curvatureUnit*float64(f.magnified*f.forExposure)), m.drift(f))
+	f.curvature.update(m.reading(f.scaling, passes[closingPass], float64(m.scoreWeights[closingPass-1]), curvatureUnit*float64(f.magnified*f.forExposure)), m.drift(f))
 	f.spread, f.score, f.noise = m.spreadIn(f, passes[closingPass], closingPass-1), make([]float64, len(m.terms)), 0
 	var precisions []float64
 	var total float64
@@ -77,6 +78,9 @@ func (m *model) certify(passes []Noisy) *certificate {
 		cert.terms = append(cert.terms, t)
 		// If a number has decided most patients' outcome, every coefficient grows along with its own.
 		isSettled = isSettled && (t.opening == closed && !t.isFlat || m.terms[j].isTest() || !m.isSteepIn(f))
+	}
+	if m.ratio != "" {
+		cert.joint = cert.jointErrors()
 	}
 	if cert.notes = m.notesOfLost(m.lostNumbers(f)); !isSettled {
 		cert.notes = []string{unsettledNote}
@@ -128,13 +132,18 @@ func (m *model) decayAlong(f *fit, term int) float64 {
 // noiseAlong returns the variance that noise gives the straight step of a combination, given its product with the curvature's inverse.
 func (cert *certificate) noiseAlong(moved []float64) float64 {
 	c := &cert.curvature
-	return float64((cert.noise + float64((c.noise+square(c.drift))*dot(cert.straight, cert.straight))) * dot(moved, moved))
+	return float64((cert.noise + float64((c.noise+square(c.drift))*c.noiseBetween(moved[1:], cert.straight[1:])*dot(cert.straight, cert.straight))) * dot(moved, moved))
+}
+
+// noiseOn returns the variance that noise gives the score along an axis.
+func (cert *certificate) noiseOn(a axis) float64 {
+	return cert.noiseAlong(slices.Concat([]float64{0}, a.direction))
 }
 
 // curvatureDoubt returns the relative variance of the curvature along a combination.
 func (cert *certificate) curvatureDoubt(combination, moved []float64) float64 {
 	c := &cert.curvature
-	return float64(2 * c.noise * square(dot(moved[1:], moved[1:])/dot(combination, moved)))
+	return float64(2 * c.noise * c.noiseBetween(moved[1:], moved[1:]) * square(dot(moved[1:], moved[1:])/dot(combination, moved)))
 }
 
 // straightStep returns a combination's, with an interval for its noise.
@@ -181,7 +190,8 @@ func (cert *certificate) interval(combination []float64, sampling float64) Cell 
 	moved := c.inverse(combination, c.edge)
 	straight := cert.straightStep(combination, moved)
 	decay, open := cert.inherited(combination, moved)
-	if open |= openingOf(straight, decay); open == both {
+	joint := cert.jointVariance(combination)
+	if open |= openingOf(straight, decay); open == both || !(Deviations*decay*math.Sqrt(joint) < mostDecay) {
 		return unknown
 	}
 	value, step := dot(combination, cert.bent), straight.Value.Float()
@@ -194,6 +204,7 @@ func (cert *certificate) interval(combination []float64, sampling float64) Cell 
 	// Sampling error was measured before the step, and divided by a noisy curvature.
 	sampling += float64(cert.curving*dot(combination, moved)) + square(cert.meanDecay*cert.meanOf(cert.straight)*step)
 	reach := fieller(0, sampling, 0, cert.curvatureDoubt(combination, moved)).High / (1 - min(decay*math.Abs(step), mostDecay))
+	reach = portable.Hypot(reach, Deviations*math.Sqrt(joint))
 	low := portable.Hypot(reach, max(value+furthest(-straight.Low), step-straight.Low))
 	high := portable.Hypot(reach, max(furthest(straight.High)-value, straight.High-step))
 	value += dot(combination, cert.coefficients)

@@ -12,18 +12,25 @@ type reading struct {
 	// entries are the sums of the products of two terms, each less its mean. noise is the variance of one.
 	entries [][]float64
 	noise   float64
+	texts   []levelled
 }
 
 // reading decodes a later pass, in which a patient's curvature of 1 counts as unit.
-func (m *model) reading(pass Noisy, scoreWeight, unit float64) reading {
+func (m *model) reading(s scaling, pass Noisy, scoreWeight, unit float64) reading {
 	entryUnit, size := unit*radius*radius, len(m.terms)-1
 	r := reading{
 		total: max(pass.Vector[1], pass.Deviation, 1) / (scoreWeight * totalWeight * unit),
 		means: make([]float64, size), entries: make([][]float64, size), noise: square(pass.Deviation / (offDiagonal * entryUnit)),
 	}
-	released := pass.Vector[m.firstEntry():]
 	for k := range size {
 		r.means[k], r.entries[k] = limit(pass.Vector[m.firstMoment()+k]/(scoreWeight*momentWeight*unit*radius*r.total), 1), make([]float64, size)
+	}
+	r.texts = m.textsOf(s)
+	for i := range r.texts {
+		m.readLevels(&r.texts[i], s, pass, scoreWeight, unit)
+	}
+	released := pass.Vector[m.firstEntry():]
+	for k := range size {
 		for j := range k + 1 {
 			weight := float64(offDiagonal)
 			if j == k {
@@ -67,6 +74,12 @@ func (c *curvature) update(next reading, drift float64) {
 				row[k] = float64((1-kept)*row[k]) + float64(kept*by*c.entries[j][k])
 			}
 		}
+		for i, l := range next.texts { // stretch does not follow the first level, so it is the last pass's
+			for level := 1; level < len(l.curvatures); level++ {
+				l.curvatures[level] = float64((1-kept)*l.curvatures[level]) + float64(kept*by*c.texts[i].curvatures[level])
+				l.noises[level] = float64(square(1-kept)*l.noises[level]) + float64(square(kept*by)*c.texts[i].noises[level])
+			}
+		}
 		next.noise, c.drift = float64(square(1-kept)*next.noise)+float64(square(kept)*noise), kept*drift
 	}
 	c.reading = next
@@ -78,6 +91,11 @@ func (c *curvature) stretch(by []float64) {
 	for j, row := range c.entries {
 		for k := range row {
 			row[k] *= by[j] * by[k]
+		}
+	}
+	for _, l := range c.texts {
+		for j := range l.slopes {
+			l.curvatures[1+j] *= square(by[l.from+j])
 		}
 	}
 }
@@ -95,13 +113,23 @@ func (c *curvature) scaleAlong(coefficients []float64, by float64) {
 
 func (c *curvature) decompose() {
 	const rounding, flatPart, flatDeviations = 1e-7, 0.3, 5
+	for _, l := range c.texts {
+		l.setEntries(c.entries)
+	}
 	trace := float64(c.total * square(c.constant))
 	for j, row := range c.entries {
 		trace += row[j]
 	}
 	c.reach = 2 * math.Sqrt(float64(len(c.entries))*c.noise)
 	// Drawing the axes together also evens out the terms' own curvatures, which truly differ and are read well enough. So those are put back.
-	c.axes = axesOf(withDiagonal(drawnTogether(axesOf(c.entries), c.noise, flatPart*c.reach), c.entries))
+	drawn := withDiagonal(drawnTogether(axesOf(c.entries), c.noise, flatPart*c.reach), c.entries)
+	for _, l := range c.texts {
+		l.setEntries(drawn)
+	}
+	c.axes = axesOf(drawn)
+	for i, a := range c.axes {
+		c.axes[i].doubt = math.Sqrt(c.noiseBetween(a.direction, a.direction))
+	}
 	c.edge = max(flatPart*c.reach, flatDeviations*math.Sqrt(c.noise), rounding*math.Abs(trace), math.SmallestNonzeroFloat32)
 }
 
@@ -131,7 +159,7 @@ func (c *curvature) centred(score []float64) []float64 {
 func (c *curvature) inverse(vector []float64, least float64) []float64 {
 	centred, product := c.centred(vector), make([]float64, len(vector))
 	for _, a := range c.axes {
-		along := dot(a.direction, centred) / max(a.value, least)
+		along := dot(a.direction, centred) / max(a.value, least*a.doubt)
 		for j, part := range a.direction {
 			product[1+j] += float64(along * part)
 		}
@@ -148,7 +176,7 @@ func (c *curvature) times(step []float64) []float64 {
 		product = append(product, mean*shift)
 	}
 	for _, a := range c.axes {
-		along := float64(max(a.value, c.edge) * dot(a.direction, step[1:]))
+		along := float64(max(a.value, c.edge*a.doubt) * dot(a.direction, step[1:]))
 		for j, part := range a.direction {
 			product[1+j] += float64(along * part)
 		}
@@ -166,11 +194,13 @@ func (c *curvature) spreadOf(step []float64) float64 {
 	return max(0, limit(squares/c.total, most))
 }
 
+func (c *curvature) mayBeFlat(a axis) bool { return a.value < c.edge*a.doubt }
+
 // onFlatAxes returns the squared length of a combination's part on the axes that may be flat.
 func (c *curvature) onFlatAxes(combination []float64) (squares float64) {
 	centred := c.centred(combination)
 	for _, a := range c.axes {
-		if a.value < c.edge {
+		if c.mayBeFlat(a) {
 			squares += square(dot(centred, a.direction))
 		}
 	}
@@ -181,10 +211,15 @@ func (c *curvature) onFlatAxes(combination []float64) (squares float64) {
 // Noise alone gives each of them a slight link with every term, which does not count.
 func (c *curvature) isFlat(combination []float64) bool {
 	const beyondChance = 3
+	for _, l := range c.texts {
+		if own := combination[1+l.from:][:len(l.slopes)]; dot(own, own) > 0 && c.isFirstLost(l) {
+			return true
+		}
+	}
 	centred := c.centred(combination)
 	onOthers, chance := square(combination[0]/(square(c.constant)*c.total)), 0.0
 	for _, a := range c.axes {
-		if a.value < c.edge {
+		if c.mayBeFlat(a) {
 			chance += float64(beyondChance * c.noise)
 		} else {
 			onOthers += square(dot(centred, a.direction) / a.value)

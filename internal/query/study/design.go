@@ -30,9 +30,14 @@ type term struct {
 
 func (t term) isTest() bool { return t.steps == 1 }
 
+// A termRun is the terms of one text.
+type termRun struct{ first, count int }
+
 // A design is a model's terms. The first is the constant, whose value is 1.
 type design struct {
 	terms []term
+	// texts has those with several terms. Release 0.6.0 made no use of them.
+	texts []termRun
 	// isComplete is a test that the patient has no NULL among the covariates.
 	isComplete *cohort.Expr
 	inputs     int
@@ -51,6 +56,9 @@ func (c *call) design() design {
 		}
 		in.ShowsNull = false
 		l := levelsOf(&in)
+		if count := len(l.texts()) - 1; count > 1 && !d.is060 {
+			d.texts = append(d.texts, termRun{len(d.terms), count})
+		}
 		for i, level := range l.texts()[1:] {
 			d.terms = append(d.terms, term{in.Name, level, apply(cohort.Same, l.index, number(int64(1+i))), 1, 0, 1, false})
 		}

@@ -64,6 +64,10 @@ func (f *fit) clone() *fit {
 	for j, row := range f.curvature.entries {
 		other.curvature.entries[j] = slices.Clone(row)
 	}
+	other.curvature.texts = slices.Clone(f.curvature.texts)
+	for i, l := range f.curvature.texts {
+		other.curvature.texts[i].curvatures = slices.Clone(l.curvatures)
+	}
 	return &other
 }
 
@@ -184,7 +188,7 @@ func (m *model) step(f *fit, pass Noisy, number int) {
 	residualUnit, curvatureUnit := m.units(f.room)
 	scoreUnit := scoreWeight * residualUnit * radius
 	f.spread = m.spreadIn(f, pass, number)
-	c.update(m.reading(pass, scoreWeight, curvatureUnit*float64(f.magnified*f.forExposure)), m.drift(f))
+	c.update(m.reading(f.scaling, pass, scoreWeight, curvatureUnit*float64(f.magnified*f.forExposure)), m.drift(f))
 	if number == 0 {
 		f.firstTotal, f.leastTotal = c.total, c.total
 	}

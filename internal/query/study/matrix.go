@@ -16,6 +16,8 @@ func dot(a, b []float64) (total float64) {
 type axis struct {
 	direction []float64
 	value     float64
+	// doubt is the deviation of a curvature's noise along it, over the usual one.
+	doubt float64
 }
 
 // axesOf decomposes a symmetric matrix by Jacobi's rotations. No library promises the same bits on every processor.

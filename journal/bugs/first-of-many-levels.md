@@ -1,0 +1,36 @@
+# A text of many levels gave sure and wrong fits
+
+**Found by** a tester of the statistics, in sampler 6 before its release. Release 0.6.0 had it less often.
+
+**How it showed.** 20,000 patients were spread evenly over 30 sites, and the first had a lower rate. At the usual cost, 230 of 324 Poisson intervals missed: 2.34 read 1.02 [0.83, 1.28].
+A small or empty first level of 12 did the same. With 16 sites, of which the first confounded a drug that did nothing, 30 of 60 adjusted effects missed.
+I found that a regression's other terms were confounded too, and that Booleans for all sites but one did the same as a text. Linear fits held, since their curvature's noise is small beside their score's.
+
+**Cause.** The first level has no term. Its patients are told apart along the axis of all the text's terms together, whose curvature is about one term's over the number of levels.
+Noise hid that axis first, and the inverse then took the noise's edge for its curvature, which was many times too much. So the search hardly moved along it, and the closing step and its error were both too short.
+Each term had only a small part on the axis, so none counted as flat.
+
+**Fix.** It changes only how released totals are read. No total, bound or share changes.
+
+- A patient has one level, so a text's entries follow from its levels' own curvatures. `levels.go` reads those by least squares from the total, the moments and the entries. Each axis's edge is now scaled to the noise that it really has, which along the first level is a quarter for 30 levels.
+- A text's terms and the intercept are NULL unless its first level stands four deviations clear of its noise, and the inverse agrees with it.
+- `joint.go` finds any axis that is far flatter than the terms that share it, whatever they are. What the closing step may have left along it is counted in the predictor of the patients whom it tells apart. That makes those terms NULL, and widens other terms and an effect.
+
+**What I tried.** Each figure is of 18 answers on 20,000 patients, with the share of intervals that missed. The cost is a multiple of the usual one.
+
+| Cohort | Before | Levels read as levels | With joint errors |
+|---|---|---|---|
+| Poisson, 30 levels, their terms, cost 1 | 85% | 0% | 3% |
+| Poisson, 16 levels, a confounded drug, cost 0.3 | 100% | 28% | 0% |
+| The same at a cost of 1 | 94% | 6% | 0% |
+| An effect, 16 levels, cost 0.3 | 39% | 0% | 0% |
+| Poisson, 29 Booleans, their terms, cost 1 | 85% | 85% | 0% |
+
+- Only making the terms NULL would have left the drug confounded. Reading the levels also gives answers where there were none: with 12 levels at the usual cost, 89% of Poisson's intervals have two ends, against 39%.
+- A stricter `isFlat` can't work. By calculation, noise gives every term as large a part on the axis as the text's own have, from a cost at which terms are still closed.
+- Joint errors first had no bound from the score. An empty first level then doubled the width of an unrelated term. Only the patients who are left out of balance can move such a term, so they now bound it.
+- Coding the levels symmetrically would also cut the noise of the first level's score. It changes what a pass releases, and so its bound, and was not tried.
+
+**Cost.** Where noise hides the first level, other intervals are wider. At the usual cost, an effect's was 0.76 wide in its logarithm against 0.38 with a first level of 1% among 12, and up to three times as wide with 30 equal levels. The README's study is as it was.
+
+**Test.** `TestIntervalsHoldWhereManyTermsTellAFewPatientsApart`, all of whose nine cases failed before. The tester's three scripts now pass.
