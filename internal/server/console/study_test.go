@@ -67,5 +67,8 @@ func TestAStudyIsDrawnAndItsConceptsAreFound(t *testing.T) {
 	b.await(`document.querySelector(".forest .reach").offsetLeft > document.querySelector(".forest .neutral").offsetLeft && !/intercept/.test(document.querySelector(".forest").innerText)`)
 	ask("table_one", "by => treated", "value", ".forest", "age · treated", "smd")
 	ask("incidence_rate", "time => days, event => died, by => treated, strata => male", "rate", ".forest", "treated · standardised", "not treated · not male")
+	ask("incidence_rate", "time => days, event => died, by => treated AS level, strata => male", "rate", ".forest", "not level · standardised")
+	// A group may be called level, as a column of Table 1 is. The second one's crude row still names no stratum.
+	b.await(`Array.from(document.querySelectorAll(".forest *")).some((e) => e.textContent === "level")`)
 	ask("adjusted_effect", "treatment => treated, time => days, event => (died, days > 200 AS stayed), covariates => (age, male)", "rate_ratio", ".forest", "stayed", "rate_ratio")
 }

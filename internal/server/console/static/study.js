@@ -25,7 +25,8 @@ const statisticOf = (job) => statistics.find(({ has }) => has.every((name) => jo
 function layoutOf({ columns, rows }, keys) {
   const standardised = columns.indexOf("standardised");
   const strata = keys.filter((key) => key < standardised && rows[0]?.[key] === null);
-  const groups = keys.filter((key) => !strata.includes(key) && !["standardised", "characteristic", "level"].includes(columns[key]));
+  const firstGroup = columns[0] === "characteristic" && columns[1] === "level" ? 2 : 0; // Table 1 starts with those
+  const groups = keys.filter((key) => key >= firstGroup && key !== standardised && !strata.includes(key));
   const sameGroup = (a, b) => groups.every((key) => rows[a][key] === rows[b][key]);
   const coversAll = (index, key) => strata.includes(key) && (index === 0 || rows[index][standardised] || !sameGroup(index, index - 1));
   return { sameGroup, coversAll };
