@@ -139,7 +139,8 @@ func (r Restorer) Await(ctx context.Context, orders []Order) error {
 		case <-time.After(awaitInterval):
 		case <-ctx.Done():
 			return errors.Join(fmt.Errorf("the restore of %s is ordered, and no node has finished it: start the nodes, give any new disks to them, and read their logs. "+
-				"If a node stopped in the middle of it, or one of three stores did, repeat this command for the groups that have no leader", name), err)
+				`It goes on without this command, so wait for it with "ration status --wait 1h". Repeating this command starts it over: `+
+				"do that only if a node stopped in the middle of it, or one of three stores did, and only for the groups that have no leader", name), err)
 		}
 	}
 	return nil

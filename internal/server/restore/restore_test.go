@@ -43,6 +43,21 @@ func TestAnOrderThatCannotWinSaysWhyWithinAMinute(t *testing.T) {
 	})
 }
 
+func TestAWaitThatEndsSaysThatTheRestoreGoesOn(t *testing.T) {
+	store := vault.NewMemory()
+	record, err := proto.Marshal(&shipping.Record{Head: &shipping.Position{Index: 1}, Stage: shipping.Stage_STAGE_CLAIMED})
+	if err = errors.Join(err, store.Put(t.Context(), "groups/1/record", record)); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := (Restorer{Store: store}).Await(ctx, []Order{{Group: 1}}); err == nil || !strings.Contains(err.Error(), "goes on without this command") {
+			t.Errorf("the wait ended with %v", err)
+		}
+	})
+}
+
 // claimedUnheard is a store that loses the reply to a swap, after a node has claimed the order in it.
 type claimedUnheard struct{ vault.Store }
 
