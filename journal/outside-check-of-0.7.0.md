@@ -52,7 +52,7 @@ No run had a day over its cap, a lost or doubled charge, a retry with other byte
 The longest hold was seen for 16 s. The longest wait of a job that fitted was 272 s, through a row of faults that kept taking its home's majority.
 
 - **Two requests got one ID** only in a partition during an outage of the vault, with an allowance. That is [a known issue](../README.md#analysts-budget-and-interests). With no allowance it never happened.
-- **Two requests that raced for an ID in a fault could both get 409 for good,** which [is known](bugs/id-names-two-requests.md) and costs nothing. The message still says that the other request has an answer.
+- **Two requests that raced for an ID in a fault could both get 409 for good,** which [is known](bugs/id-names-two-requests.md) and costs nothing. The message said that the other request has an answer, which [is mended](bugs/two-requests-both-get-409.md).
 - **A refused request can hide a paid job from the list,** which is new. The job has a self-chosen ID and is paid while its index is down. Its home then goes down, and another request under that ID gets 503, but leaves its claim at the index.
   `Unlisted` drops an intent if the index has any claim of its ID. The list does warn that it may be incomplete, so no rule broke. A script on nine nodes showed it twice, and passed without the second request.
   A later list in that round showed the ID twice, probably for a refused request's claim whose home was down.

@@ -17,6 +17,6 @@
 - Every shard stores every ID, at about 40 bytes beside its text, and logs an entry for each message of them, up to 200 a second. While a shard is away, each home keeps what it has missed.
 - The first jobs of a new leader, and those just after a shard was out of its reach, claim their IDs on shards that they do not need. If one of those has just fallen silent, they wait up to 3 seconds.
 - While an index is away, its analysts' jobs take two more rounds, and log an entry on every shard.
-- Two requests under one ID can both get 409, and neither run, if faults cut their claims short or their homes reach different shards. Nothing is charged.
+- Two requests under one ID can [both get 409](two-requests-both-get-409.md), and neither run, if faults cut their claims short or their homes reach different shards. Nothing is charged.
 
 **Set aside.** Having each job wait for every shard's claim is less code. But each job would then wait out every election and every slow shard.

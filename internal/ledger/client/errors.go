@@ -11,7 +11,7 @@ import (
 // The refusals that callers tell apart.
 var (
 	ErrConflict = apitypes.Errorf(http.StatusConflict, "id_reused",
-		"This job ID already names a different request. Send the same request to get its answer, or use a new ID.")
+		"This job ID already names a different request, so use a new ID for this one. If the other request became a job, sending it again gets its answer.")
 	ErrUnknownJob = apitypes.Errorf(http.StatusNotFound, "unknown_job", "You have no job with this ID.")
 	ErrFinishing  = apitypes.Errorf(http.StatusServiceUnavailable, apitypes.CodeFinishing,
 		"The job is paid for, and its answer is not ready yet. Retry with the same ID, which costs nothing more.")

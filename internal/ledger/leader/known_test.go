@@ -58,3 +58,20 @@ func TestKnownAJobThatFitsIsRefusedIfItsFreeAnswerCannotBeRead(t *testing.T) {
 	c.askQuestion("again", 10, true, pb.State_STATE_REFUSED)
 	t.Skip("KNOWN BUG: to pay would spend budget for good on an answer that may come back")
 }
+
+func TestKnownTwoRequestsThatRaceForAnIDAreBothRefused(t *testing.T) {
+	c := newCluster(t, 4, immediate())
+	first, second := rivals()
+	// A partition has let each claim the ID on one shard that the other needs, and has then cut it short.
+	for shard, job := range []*pb.Job{second, first} {
+		c.ask(shard, &pb.Request{Kind: &pb.Request_Round{Round: &pb.Round{Listings: []*pb.Listing{job.Listing(4)}}}})
+	}
+	c.run(10 * time.Minute)
+	for _, job := range []*pb.Job{first, second} {
+		if c.await(c.begin(job)).Status != pb.Status_STATUS_CONFLICT {
+			t.Fatal("the bug has gone, so take it out of the README's known issues")
+		}
+	}
+	c.wantBalance(0, 66, 0, 0)
+	t.Skip("KNOWN BUG: a claim of an ID yields only to a job, so two claims can refuse each other for good")
+}
