@@ -28,6 +28,9 @@ The vault doesn't help. A scan that was killed has shown that it had not ended y
 A job that could be free is [refused after two minutes](doubt-never-charges.md#a-free-answer-that-is-out-of-reach), though it fits. An answer is read from the vault too, so this takes an outage of both, or a loss.
 Paying would keep promise 5, and was the rule of 0.5.0. It spent budget for good on answers that came back a minute later. The refusal is free, and says how to pay.
 
+This is why the longest wait of a job that fitted, in 1,000 seeds of `TestSeeds`, rose from 3.6 s in 0.4.0 to 132 s (seed 694). The simulation makes a quarter of all answers unreadable for good.
+Twelve seeds have a wait of about two minutes, and each has such a refusal. The longest in the others is 15.9 s (seed 545), which was not traced.
+
 ## A folder that hangs at the start
 
 **No fix was built.** A node's first step reads the label in each of its folders, so that it never uses another node's disk, and `blocks` is one of them. Four stores then open that folder.

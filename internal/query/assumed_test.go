@@ -421,6 +421,10 @@ func TestKnownAnswersThatDifferFromPostgreSQLs(t *testing.T) {
 			datasetOf("t: {day: {column: day}, rows_per_day: 1, columns: {x: {type: boolean}}}"), "1,true",
 			"SELECT COUNT(*), SUM(n) FROM (SELECT a.x = b.x, COUNT(*) n FROM t a JOIN t b USING (patient_id, day) GROUP BY 1) s", "[[1 1]]",
 		},
+		"an outer count has a group for a span that ends before it starts": {
+			spans("2049-12-31"), "1,2026-08-01,2026-09-01,",
+			"SELECT COUNT(*), SUM(n) FROM (SELECT COUNT(*) n FROM t WHERE s >= '2026-07-01' GROUP BY e >= '2026-07-01') u", "[[1 1]]",
+		},
 		"an outer count has a group for one more result than there are": {
 			eventsOf("x: {type: integer, min: 0, max: 9}"), "1,1",
 			"SELECT MAX(d), COUNT(*) > 0, SUM(n) FROM (SELECT d, COUNT(*) n FROM (SELECT COUNT(DISTINCT x / 10) d FROM t GROUP BY patient_id) p GROUP BY 1) s", "[[1 true 1]]",

@@ -12,6 +12,7 @@ Narrowing the column's domain was the other option. It would also have changed t
 
 **Cost.** Those queries pay once more. One that groups by an end and has no `COUNT(*)` is refused until `WHERE` gives a least end.
 
-**Left.** The search still does not know that a span's end follows its start.
+**Left.** The search still does not know that a span's end follows its start. A load stores spans that break this rule, so such a group can't be ruled out, and could only be made to count if its rows stand clear of the noise. That was not tried.
+`TestKnownAnswersThatDifferFromPostgreSQLs` counts two groups for one.
 
 **Tests.** `TestAnOuterCountHasNoGroupOfSpansBeyondTheRange`, and `test/known/mended/outer-mean-counts-starts-after-the-range.py`. Both failed without the fix.
