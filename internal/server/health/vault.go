@@ -20,7 +20,7 @@ var (
 	vaultSlow           = Kind{"vault_slow", Nothing, "check the vault's store, and the network to it: every job waits for it"}
 	vaultRefusesMerge   = Kind{"vault_full", Nothing, ""}
 	vaultScrubOverdue   = Kind{"vault_scrub_overdue", Nothing, ""}
-	vaultUnlisted       = Kind{"vault_unlisted", Nothing, "let the nodes list the files of each store"}
+	vaultUnlisted       = Kind{"vault_unlisted", Nothing, "let the nodes list and delete the files of each store"}
 	vaultKeepsVersions  = Kind{"vault_keeps_versions", Nothing, ""}
 	vaultFilling        = Kind{"vault_filling", Nothing, wait}
 	vaultKeyChanging    = Kind{"vault_key_changing", Nothing, wait}
@@ -42,7 +42,7 @@ type VaultReport struct {
 	KeepsVersions bool
 	// Overdue names the kinds of files whose scrub has not ended for a week. Only the catalog's leader knows.
 	Overdue []string
-	// ListingFault says why that leader keeps failing to compare the vault's rows with the catalog.
+	// ListingFault says why that leader keeps failing to compare the vault's rows with the catalog, or to delete those that are not needed.
 	ListingFault string `json:",omitempty"`
 	// Stores is nil for a vault of one. CatchUpFault says why the catalog's leader could not bring one of three up to date.
 	Stores       []vault.StoreState
@@ -91,7 +91,7 @@ func summarizeVault(view *catalog.View, reports []Report, found *Problems) *apit
 			found.Add(vaultRefusesMerge, "the vault does not take the files of a merge, so replaced and erased rows stay").Advise("make room there, or see the log of node %d", i+1)
 		}
 		if r.Vault.ListingFault != "" {
-			found.Add(vaultUnlisted, "the vault's rows cannot be listed, so a loss there would go unseen and a restore may fail: %s", r.Vault.ListingFault)
+			found.Add(vaultUnlisted, "the vault's rows cannot be listed or cannot be deleted, so a loss there may go unseen, a restore may fail, or erased rows may stay: %s", r.Vault.ListingFault)
 		}
 		for _, what := range r.Vault.Overdue {
 			found.Add(vaultScrubOverdue, "the check of the vault's %s is overdue, as it has not ended for a week, so damage there may have gone unseen", what).

@@ -119,10 +119,12 @@ type vaultLink struct {
 	lacksRows, lacksAnswers atomic.Bool
 	// listingFault is set while the listing of rows has failed for longer than its interval.
 	listingFault atomic.Pointer[error]
-	hasStrayRows atomic.Bool           // until the next tidying begins
-	comparison   owedComparison        // of three stores, until it is safe
-	catchUpFault atomic.Pointer[error] // of this node's last try, as the catalog's leader
-	scrubs       scrubs
+	// deletionFault is set while the last two tidyings of rows have failed to delete.
+	deletionFault atomic.Pointer[error]
+	hasStrayRows  atomic.Bool           // until the next tidying begins
+	comparison    owedComparison        // of three stores, until it is safe
+	catchUpFault  atomic.Pointer[error] // of this node's last try, as the catalog's leader
+	scrubs        scrubs
 }
 
 type openedVault struct {

@@ -196,6 +196,7 @@ func (n *node) segmentTidier() lister {
 	cleaner := n.segments.NewVaultCleaner()
 	var tidied uint64
 	var dueAt, triedAt time.Time
+	var wasUndeleted bool
 	return func(ctx context.Context, view *catalog.View, _ time.Duration) error {
 		isChanged := func(dataset *catalog.Dataset) bool { return dataset.OnSegments() && dataset.Storage.Changed > tidied }
 		isUrgent := (n.vault.lacksRows.Load() || n.vault.hasStrayRows.Load()) && time.Since(triedAt) > tidyRetryInterval
@@ -208,6 +209,13 @@ func (n *node) segmentTidier() lister {
 		}
 		n.vault.hasStrayRows.Store(false)
 		err := cleaner.Clean(vault.Thorough(ctx))
+		isUndeleted := errors.Is(err, segmentstore.ErrUndeleted)
+		if isUndeleted && wasUndeleted {
+			n.vault.deletionFault.Store(new(err))
+		} else {
+			n.vault.deletionFault.Store(nil)
+		}
+		wasUndeleted = isUndeleted
 		if !view.Vault.Backfilling && n.vault.lacksRows.Load() {
 			unfilled := n.segments.FillVault(ctx)
 			if err = errors.Join(err, unfilled); unfilled == nil {

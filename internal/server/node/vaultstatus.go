@@ -40,7 +40,7 @@ func (n *node) reportVault() (r health.VaultReport) {
 	}
 	if leads {
 		r.Overdue = n.vault.scrubs.overdue()
-		if fault := n.vault.listingFault.Load(); fault != nil && r.Fault == "" {
+		if fault := cmp.Or(n.vault.listingFault.Load(), n.vault.deletionFault.Load()); fault != nil && r.Fault == "" {
 			r.ListingFault = segmentstore.WithoutNames(*fault).Error()
 		}
 	}

@@ -25,6 +25,9 @@ type VaultCleaner struct {
 	draftsCleared sync.Map
 }
 
+// ErrUndeleted is in the error of a pass whose deletions failed.
+var ErrUndeleted = errors.New("a deletion failed")
+
 // NewVaultCleaner returns a cleaner that has listed nothing yet.
 func (s *Store) NewVaultCleaner() *VaultCleaner {
 	return &VaultCleaner{store: s, uncommitted: map[string]time.Time{}}
@@ -71,7 +74,10 @@ func (c *VaultCleaner) Clean(ctx context.Context) error {
 	if _, err := s.config.Catalog.ConfirmShipped(ctx); err != nil {
 		return err
 	}
-	return errors.Join(unlearnt, s.deleteFromVault(ctx, garbage))
+	if err := s.deleteFromVault(ctx, garbage); err != nil {
+		return errors.Join(unlearnt, fmt.Errorf("%w: %w", ErrUndeleted, err))
+	}
+	return unlearnt
 }
 
 // useless takes the names of files that are not live, and returns those that never will be.
