@@ -55,7 +55,7 @@ func (cert *certificate) jointVariance(combination []float64) (variance float64)
 		part := square(dot(centred, e.direction)) + float64(c.noise*onOthers)
 		own := float64(e.variance * part)
 		if part < leastShare*e.share*dot(centred, centred) { // it is none of the axis's terms, so only those patients can move it
-			own = min(own, e.patients*onOthers*usualSquare/square(cert.length))
+			own = min(own, float64(e.patients*onOthers)*usualSquare/square(cert.length))
 		}
 		variance += own
 	}
