@@ -29,8 +29,19 @@ Each term had only a small part on the axis, so none counted as flat.
 - Only making the terms NULL would have left the drug confounded. Reading the levels also gives answers where there were none: with 12 levels at the usual cost, 89% of Poisson's intervals have two ends, against 39%.
 - A stricter `isFlat` can't work. By calculation, noise gives every term as large a part on the axis as the text's own have, from a cost at which terms are still closed.
 - Joint errors first had no bound from the score. An empty first level then doubled the width of an unrelated term. Only the patients who are left out of balance can move such a term, so they now bound it.
+- The check of the inverse first made the intercept NULL if everybody had the first level. The family of hard worlds showed that, as 0.7% more open estimates at every cost. It now applies only if the others outweigh the first.
 - Coding the levels symmetrically would also cut the noise of the first level's score. It changes what a pass releases, and so its bound, and was not tried.
 
 **Cost.** Where noise hides the first level, other intervals are wider. At the usual cost, an effect's was 0.76 wide in its logarithm against 0.38 with a first level of 1% among 12, and up to three times as wide with 30 equal levels. The README's study is as it was.
 
-**Test.** `TestIntervalsHoldWhereManyTermsTellAFewPatientsApart`, all of whose nine cases failed before. The tester's three scripts now pass.
+**Test.** `TestIntervalsHoldWhereManyTermsTellAFewPatientsApart`, whose cases each failed before their fix. The tester's three scripts now pass.
+
+## What is left
+
+Booleans are not known to exclude each other, so their joint axis has to be found in the noisy entries. It is sometimes read too high, and then counts as seen.
+With 29 of them in a Poisson fit at 0.3 of the usual cost, 3 to 5 of 20 answers missed, and nearly all others were NULL. Under another seed 4 of 40 did, and 54 of the 121 terms that were not NULL held. At the usual cost and three times that, at most 2% missed. At ten times, 1 answer of 18 did, under each of two seeds.
+The same can happen to a text whose first level is just at the noise's edge: up to 1 answer of 18 missed there, which is most of the few that were not NULL.
+
+[Counting a widely shared axis as flat up to twice the edge](../trials/joint-axes-flat-to-twice-the-edge.patch) failed. Up to 3 of 20 still missed, and a logistic fit lost its answers at ten times the usual cost.
+
+Twelve numbers with a nearly constant sum missed in 17 of 480 Poisson and logistic intervals, which is no more than they may.

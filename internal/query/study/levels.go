@@ -128,5 +128,6 @@ func (c *curvature) isFirstLost(l levelled) bool {
 	for j, slope := range l.slopes {
 		contrast[1+l.from+j] = slope * l.curvatures[1+j] / others
 	}
-	return !(l.curvatures[0] > clear*math.Sqrt(l.noises[0]) && l.curvatures[0]*dot(contrast, c.inverse(contrast, c.edge)) > leastPart)
+	isToldApart := l.curvatures[0] > others || l.curvatures[0]*dot(contrast, c.inverse(contrast, c.edge)) > leastPart // the others may have nobody
+	return !(l.curvatures[0] > clear*math.Sqrt(l.noises[0]) && isToldApart)
 }

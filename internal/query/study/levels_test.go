@@ -3,6 +3,7 @@ package study_test
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -60,6 +61,7 @@ func TestIntervalsHoldWhereManyTermsTellAFewPatientsApart(t *testing.T) {
 		{low.cohort("the first of many levels has low odds", logistic, coefficient(1, 0.9, 0)), 20_000, 20, 0.005},
 		{manySites{count: 12, first: 0.11, effect: -0.7}.cohort("the first level is small", poisson, coefficient(1, 0.7, 0)), 20_000, 30, 0.03},
 		{manySites{count: 12}.cohort("the first level is empty", poisson, coefficient(1, anything, 0), coefficient(12, 0, bounded)), 20_000, 30, 0.03},
+		{manySites{count: 4, first: 1e12}.cohort("only the first level is used", logistic, coefficient(0, -1, bounded)), 20_000, 10, 0.5},
 		{high.cohort("the first level confounds a term", poisson, coefficient(16, 0, bounded)), 20_000, 10, 0.3},
 		{high.cohort("the first level confounds an effect", "adjusted_effect", truth{0, "rate_ratio", 1, bounded}), 20_000, 30, 0.006},
 		{high.cohort("a higher cost shows the first level", poisson, coefficient(1, -2, bounded)), 20_000, 15, 3},
@@ -68,4 +70,23 @@ func TestIntervalsHoldWhereManyTermsTellAFewPatientsApart(t *testing.T) {
 	} {
 		t.Run(m.name, m.check)
 	}
+}
+
+func TestKnownNoiseCanHideThatManyTestsTellAFewPatientsApart(t *testing.T) {
+	t.Parallel()
+	h := manySites{30, 1, -0.9, true}.cohort("", "poisson_regression")
+	random, want := rand.New(rand.NewPCG(9, 15)), coefficient(0, 0.9, 0)
+	var held share
+	for range 40 {
+		result := h.draw(20_000, random).Run(0.09, random, nil)
+		for row := 1; row < 30; row++ {
+			if got := result.At(row, want.column); !got.Value.IsNull() {
+				held.count(want.isIn(got))
+			}
+		}
+	}
+	if !(held.value() < 0.8) {
+		t.Fatalf("%v held: if the bug has gone, take it out of the README's known issues", held)
+	}
+	t.Skipf("KNOWN BUG: below the usual cost, %v of the intervals that are not NULL held", held)
 }
