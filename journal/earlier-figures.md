@@ -240,3 +240,12 @@ the caches, scans took up to twice as long. `benchmark_test.go` has each shape's
 | `average-facility`, which scatters | 3.9 | 18 | 52 |
 | `median-cost-payer`, which scatters | 3.3 | 18 | 52 |
 | `distinct`, which scatters | 2.5 | 18 | 89 |
+
+## Release 0.6.0 beside the first working version
+
+`49a8128` has no vault or delays, so both ran the standard mix under a cap of ρ = 10⁶, with no vault, on 16 cores.
+
+| | `49a8128` | 0.6.0 |
+|---|---|---|
+| Offered 100 a second: the p99, ms | 274; 313; 346 | 91; 92; 90 |
+| Jobs a second at the peak | 151; 146; 153 | 5,040; 5,054; 5,029 |
