@@ -67,7 +67,7 @@ func (l *leader) watchForOutage(sinceLastTurn time.Duration) {
 func (l *leader) noteSuccess() {
 	l.lastCall = min(l.now.Sub(l.calledAt).Abs(), longestCall)
 	l.slowCall.Note(l.lastCall)
-	l.Machine.CallTook(l.slowCall.Took())
+	l.Machine.CallTook(l.lastCall) // one stall must not lengthen the holds of later jobs
 }
 
 func (l *leader) awaitsFirstReading() bool {

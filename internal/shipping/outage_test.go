@@ -171,6 +171,9 @@ func TestAnUnevenVaultIsSlowThoughItsLastCallWasQuick(t *testing.T) {
 	if m.idle(4 * time.Second); !m.slow {
 		t.Errorf("outage: %t, slow: %t", m.outage, m.slow)
 	}
+	if m.callTook > 2*time.Second {
+		t.Errorf("holds are timed as for calls of %v", m.callTook)
+	}
 }
 
 func TestAMachineHearsOfTheHeadThatItsLogHasNoted(t *testing.T) {

@@ -113,6 +113,7 @@ type diary struct {
 	noted    uint64
 	outage   bool
 	slow     bool // the outage may be only that
+	callTook time.Duration
 	spends   bool // its allowance, in that outage
 }
 
@@ -126,7 +127,7 @@ func (d *diary) Shipped(index uint64, _ []byte)     { d.shipped, d.outage, d.spe
 func (d *diary) Resume(index uint64)                { d.resumed = index }
 func (d *diary) Slow()                              { d.outage, d.slow = true, true }
 func (*diary) Extent() uint64                       { return 0 }
-func (*diary) CallTook(time.Duration)               {}
+func (d *diary) CallTook(took time.Duration)        { d.callTook = took }
 func (d *diary) Noted(index uint64)                 { d.noted = index }
 func (d *diary) Outage(spends bool)                 { d.outage, d.slow, d.spends = true, false, spends }
 func (d *diary) Restore(epoch Epoch, ceilings []byte) {

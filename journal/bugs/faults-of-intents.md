@@ -30,9 +30,24 @@
 
 **Fix.** With no allowance, a vault whose check only timed out is still tried, for 20 s. A vault of ten seconds a call will still fail this way.
 
-**Cost.** While the vault is silent and a shard is down, a self-chosen ID gets its 503 after up to 20 s, and not at once. In any silent outage it can wait 2 s more for its 202.
+**Cost.** While the vault is silent and a shard is down, one self-chosen ID at a time gets its 503 after up to 20 s, and not at once. In any silent outage one can wait 2 s more for its 202.
 
 **Test.** `slow-vault-refuses-own-ids-while-a-shard-is-down.py`, which the suite runs only with `-large`.
+
+## Four faults of those two fixes
+
+**Found by** a tester of the fixes, within ten minutes.
+
+| How it showed | Cause | Script |
+|---|---|---|
+| With an allowance, a store failed for 0.3 s, and **one ID paid twice.** | One failure on each node counted as an outage. | `blip-of-the-vault-lets-an-id-pay-twice.py` |
+| So it did if one node's way to the vault slowed and then went silent. | Its own try used up the time, and the untried peers counted as failed. | `node-that-slows-and-loses-the-vault-lets-an-id-pay-twice.py` |
+| A node whose way was silent gave every self-chosen ID 503 while a shard was down. | It tried that way before its peers. | `node-with-a-silent-vault-refuses-own-ids.py` |
+| In a silent outage such jobs each kept a place for 20 s, so retries got 429. | Each tried the vault. | `own-ids-crowd-out-retries-in-a-silent-outage.py` |
+
+**Fix.** A way whose check timed out is tried last, by one call at a time. A call that runs out of time excuses nothing. An outage takes three seconds of failures, of this call or of the node's checks. A first try took any failed check for one, and the first script still paid twice when a check met the blip.
+
+**Cost.** With an allowance, a self-chosen ID waits for up to three seconds as an outage begins. While the vault refuses only writes, it does so each time on a node that leads no group.
 
 ## A refused try hid a paid job from the list
 

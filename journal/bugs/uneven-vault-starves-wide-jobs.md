@@ -16,6 +16,8 @@
 
 **Wrong guess.** The tester and I first blamed only the leader. Mending that cut the simulation's waits from about 26 s to 14, and real nodes starved as before. The simulation has neither timeouts nor checks. The nodes' logs showed those two.
 
-**Cost.** For some calls after a slow one, a vault that hangs is noticed later: by a node's check after up to 15 s, and not 4. Meanwhile more jobs can be charged, and wait with `finishing`. Nothing leaves unshipped.
+**A new bug.** The fix first also timed votes by the slowest recent call. A tester of it then saw a hold last 58 s over a prompt vault that had stalled just before. Votes go by the last call again.
+
+**Cost.** For some calls after a slow one, a vault that hangs is noticed later: by a node's check after up to 15 s, and not 4. With an allowance, a tester saw jobs stall for 14 s, and not 6. Meanwhile more jobs can be charged, and wait with `finishing`. Nothing leaves unshipped.
 
 **Tests.** `TestAnUnevenVaultIsSlowThoughItsLastCallWasQuick` and `TestAQuickWriteDoesNotCutTheNextSlowOneShort`. Only `unevenly-slow-vault-starves-jobs-across-shards.py` covers the check, and the suite runs it only with `-large`.

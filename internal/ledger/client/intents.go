@@ -43,11 +43,11 @@ const (
 
 var settling = patience{outage: time.Second, total: 10 * time.Second}
 
-// A Vault returns the vault's files. A call that fails is tried through the nodes of a shard, and then fails with ErrVaultIsOut.
+// A Vault returns the vault's files. A call that fails is tried through the nodes of a shard. If their failures last, and there is an allowance, it fails with ErrVaultIsOut.
 // A slow one ends after a limit other than zero. The caller must call done.
 type Vault func(ctx context.Context, shard int, limit time.Duration) (files shipping.Files, done func())
 
-// ErrVaultIsOut tells an outage of the vault from a call that was only slow.
+// ErrVaultIsOut tells an outage of the vault from a call that was slow or failed briefly.
 var ErrVaultIsOut = errors.New("the vault is out of reach")
 
 // Intents writes, reads and sweeps intents.

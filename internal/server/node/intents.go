@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
+	"ration/internal/admission"
 	"ration/internal/catalog"
 	"ration/internal/ledger/client"
 	"ration/internal/server/restore"
@@ -15,15 +17,11 @@ import (
 // sweepInterval is the pause between two sweeps of intents. One that finds any costs each shard a write to the vault.
 const sweepInterval = 20 * time.Second
 
-// filesInReach fail at once in an outage. But if no job can run without the vault, one whose check was only too slow is still tried.
+const retryIntentAfter = 250 * time.Millisecond
+
+// filesInReach fail at once in an outage.
 func (l *vaultLink) filesInReach(ctx context.Context) shipping.Files {
-	return restore.Files(ctx, vault.Finder(func(context.Context) (vault.Store, error) {
-		outage, attached := l.Outage(), l.attached()
-		if errors.Is(outage, context.DeadlineExceeded) && attached != nil && attached.Allowance == catalog.NoAllowance {
-			return l, nil
-		}
-		return l, outage
-	}))
+	return restore.Files(ctx, vault.Finder(func(context.Context) (vault.Store, error) { return l, l.Outage() }))
 }
 
 // intentFiles is a client.Vault.
@@ -33,23 +31,34 @@ func (n *node) intentFiles(ctx context.Context, shard int, limit time.Duration) 
 		time.AfterFunc(limit, done) // a deadline would pass for the store's own delay, which sets the patience of later writes
 	}
 	return routedFiles(func(call fileCall) (fileReply, error) {
-		reply, err := call.makeOn(n.vault.filesInReach(ctx))
-		if err == nil {
-			return reply, err
-		}
-		for _, peer := range n.catalog.View().Placement[catalog.ShardGroup(shard)] {
-			if peer == n.transport.Self() || !n.transport.Up(peer) {
-				continue
+		reply, err := call.makeAnyWay(ctx, n, shard)
+		// Only failures that last are an outage, which an allowance excuses. A node that leads no group finds out here that the vault is full.
+		hasAllowance, failed := n.catalog.View().Vault.Allowance != catalog.NoAllowance, &vaultOutage{since: time.Now()}
+		for ; err != nil && hasAllowance && ctx.Err() == nil; reply, err = call.makeAnyWay(ctx, n, shard) {
+			if known := cmp.Or(n.vault.outage.Load(), n.vault.unwritable.Load(), failed); max(time.Since(known.since), time.Since(failed.since)) > shipping.SilentAfter {
+				return reply, errors.Join(client.ErrVaultIsOut, err)
 			}
-			if reply, err := call.makeThrough(ctx, n.transport, peer); err == nil {
-				return reply, nil
-			}
+			_ = admission.Sleep(ctx, retryIntentAfter) // the next try then fails too
 		}
-		if ctx.Err() != nil && n.vault.Outage() == nil { // it may only be slow
-			return reply, err
-		}
-		return reply, errors.Join(client.ErrVaultIsOut, err)
+		return reply, err
 	}), done
+}
+
+// makeAnyWay tries the node's own way to the vault, and then those of a shard's nodes.
+func (c fileCall) makeAnyWay(ctx context.Context, n *node, shard int) (fileReply, error) {
+	view, outage := n.catalog.View(), n.vault.Outage()
+	reply, err := c.makeOn(n.vault.filesInReach(ctx))
+	for _, peer := range view.Placement[catalog.ShardGroup(shard)] {
+		if err != nil && peer != n.transport.Self() && n.transport.Up(peer) {
+			reply, err = c.makeThrough(ctx, n.transport, peer)
+		}
+	}
+	// The vault may only be slower than a check, and no job runs without it. If it is silent, only one request need wait to find out.
+	if err != nil && errors.Is(outage, context.DeadlineExceeded) && view.Vault.Allowance == catalog.NoAllowance && n.vault.tryingAnyway.TryLock() {
+		defer n.vault.tryingAnyway.Unlock()
+		return c.makeOn(restore.Files(ctx, n.vault))
+	}
+	return reply, err
 }
 
 func (n *node) intentSweeper(ctx context.Context) chore {

@@ -105,13 +105,14 @@ type vaultLink struct {
 	// These are the View.VaultKeysSet that the keyring has, and the one that the vault was last seen to have.
 	followed, keysStored atomic.Uint64
 
-	reopening sync.Mutex
-	opened    atomic.Pointer[openedVault]
-	outage    atomic.Pointer[vaultOutage] // nil if the last check passed
-	delay     atomic.Int64                // the time.Duration of the last check that passed
-	reached   atomic.Bool                 // by the last check, or there was no vault to reach
-	lastCheck time.Duration               // how long the last that passed took; only watchVault uses it
-	slowCheck shipping.SlowCall           // likewise
+	reopening    sync.Mutex
+	opened       atomic.Pointer[openedVault]
+	outage       atomic.Pointer[vaultOutage] // nil if the last check passed
+	delay        atomic.Int64                // the time.Duration of the last check that passed
+	reached      atomic.Bool                 // by the last check, or there was no vault to reach
+	lastCheck    time.Duration               // how long the last that passed took; only watchVault uses it
+	slowCheck    shipping.SlowCall           // likewise
+	tryingAnyway sync.Mutex                  // held by the one intent that is sent in spite of an outage
 	// unwritable is set while the vault can be read, and refuses this node's writes.
 	unwritable atomic.Pointer[vaultOutage]
 	route      atomic.Pointer[vaultRoute]
