@@ -94,6 +94,11 @@ func TestAWaitingJobIsNotGivenAStrayGroupThatItsPriceDoesNotCover(t *testing.T) 
 
 const byX, byXAndG = " FROM (SELECT x, COUNT(*) c FROM t GROUP BY 1) s", " FROM (SELECT x, g, COUNT(*) c FROM t GROUP BY 1, 2) s"
 
+const (
+	sortedByX  = " FROM (SELECT x, COUNT(*) c FROM t GROUP BY 1 ORDER BY 1) s"
+	inTwoSteps = " FROM (SELECT x, SUM(c) c" + byX + " GROUP BY 1) u"
+)
+
 // holdsTotal reports whether nine tenths of a query's first intervals hold the number of rows, of which too few to be shown have no x. The seeds are fixed.
 func holdsTotal(t *testing.T, sql string, mostRows int) bool {
 	t.Helper()
@@ -122,6 +127,8 @@ func TestAnOuterSumHasTheEmptyValuesThatNoiseHides(t *testing.T) {
 		"SELECT SUM(c)" + byX:                                        1,
 		"SELECT SUM(c), COUNT(*)" + byXAndG + " WHERE g":             1,
 		"SELECT SUM(c), g" + byXAndG + " GROUP BY 2 ORDER BY 2 DESC": 2,
+		"SELECT SUM(c)" + sortedByX:                                  1,
+		"SELECT SUM(c)" + inTwoSteps:                                 1,
 	} {
 		if !holdsTotal(t, sql, rows) {
 			t.Errorf("%s: too many intervals miss", sql)
@@ -129,9 +136,35 @@ func TestAnOuterSumHasTheEmptyValuesThatNoiseHides(t *testing.T) {
 	}
 }
 
+func TestOnlyASumSeesAHiddenGroup(t *testing.T) {
+	dataset := eventsOf("x: {type: boolean}, g: {type: boolean}")
+	rows := rowsOf(dataset, "1,true,true", "2,,true")
+	for _, from := range []string{sortedByX, inTwoSteps} {
+		for _, shape := range []string{
+			"SELECT x, c%s", "SELECT x, c%s ORDER BY 1 DESC", "SELECT x, c%s ORDER BY 1 DESC LIMIT 2", "SELECT x, SUM(c)%s GROUP BY 1",
+			"SELECT x, SUM(c)%s GROUP BY 1 ORDER BY 1", "SELECT x, SUM(c) OVER ()%s", "SELECT DISTINCT x, c%s", "SELECT NULLIF(COUNT(*), 3), SUM(c)%s",
+		} {
+			sql := fmt.Sprintf(shape, from)
+			plan := must(Prepare(must(Parse(sql)), dataset, year2026, privacy.Ask{Rho: "0.8"}))
+			got := clinic.DecodeAnswer(plan.release(runParts(plan, dataset, rows), privacy.Seed{}, nil, nil))
+			if len(got.Rows) == 0 || slices.ContainsFunc(got.Rows, func(row []any) bool { return row[0] == nil }) {
+				t.Errorf("%s: got %v", sql, got.Rows)
+			}
+		}
+	}
+}
+
 func TestKnownOtherOuterSumsLackTheEmptyValuesThatNoiseHides(t *testing.T) {
-	if holdsTotal(t, "SELECT SUM(c) OVER ()"+byX, 3) || holdsTotal(t, "SELECT SUM(2 * c) / 2"+byX, 1) {
-		t.Fatal("the bug has gone, so take it out of the README's known issues")
+	for sql, rows := range map[string]int{
+		"SELECT SUM(c) OVER ()" + byX: 3,
+		"SELECT SUM(2 * c) / 2" + byX: 1,
+		"SELECT SUM(c) FROM (SELECT x, COUNT(*) c FROM t GROUP BY 1 ORDER BY 1 LIMIT 5) s":                               1,
+		"SELECT SUM(c)" + byX + " LEFT JOIN (VALUES (true, 1), (false, 2)) v (y, k) ON x = y WHERE k IS DISTINCT FROM 3": 1,
+		"SELECT SUM(c) FROM (SELECT c" + byX + " UNION ALL SELECT 0) u":                                                  1,
+	} {
+		if holdsTotal(t, sql, rows) {
+			t.Fatalf("%s: the bug has gone, so take it out of the README's known issues", sql)
+		}
 	}
 	t.Skip("KNOWN BUG: only a plain SUM of a count or a sum takes a hidden group")
 }

@@ -132,13 +132,18 @@ func (cc *stepCompiler) project(s *step, expressions []*Expr) []formula {
 
 func (cc *stepCompiler) stepOf(r *Relation, rows func(*Aggregate) int) *step {
 	s := cc.stepWithHidden(r, rows)
-	if all := s.run; s.paid && (r.Op == Noisy || r.Op == Filter || r.Op == Compute) {
+	if all := s.run; s.paid && (r.Op == Noisy || r.passesHidden()) {
 		s.run = func(results Results) []Row { return slices.DeleteFunc(slices.Clone(all(results)), isHidden) }
 	}
 	return s
 }
 
 func isHidden(row Row) bool { return row.Hidden }
+
+// passesHidden reports whether r takes hidden rows, and so may give some.
+func (r *Relation) passesHidden() bool {
+	return r.Op == Filter || r.Op == Compute || r.Op == Group || r.Op == Top && r.onlySorts()
+}
 
 // stepWithHidden is stepOf for an operator that can take hidden rows.
 func (cc *stepCompiler) stepWithHidden(r *Relation, rows func(*Aggregate) int) *step {
@@ -148,7 +153,7 @@ func (cc *stepCompiler) stepWithHidden(r *Relation, rows func(*Aggregate) int) *
 	// It starts as its inputs side by side, with the rows of the first.
 	s, inputs := &step{}, make([]*step, len(r.Inputs))
 	stepOfInput := cc.stepOf
-	if r.Op == Filter || r.Op == Compute || r.Op == Group {
+	if r.passesHidden() {
 		stepOfInput = cc.stepWithHidden
 	}
 	for i, input := range r.Inputs {

@@ -219,7 +219,8 @@ func (cc *stepCompiler) groupStep(r *Relation, s, input *step) {
 			var row Row
 			shown := slices.DeleteFunc(slices.Clone(group), func(row *keyedRow) bool { return row.Hidden })
 			if r.Keys > 0 && len(shown) == 0 {
-				continue
+				row = evaluate(sorted.keys, group[0].Row)
+				row.Hidden = true
 			} else if r.Keys > 0 {
 				row = evaluate(sorted.keys, shown[0].Row)
 			}
