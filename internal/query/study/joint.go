@@ -1,6 +1,10 @@
 package study
 
-import "math"
+import (
+	"math"
+
+	"ration/internal/portable"
+)
 
 // Many terms together may tell a few patients apart, as tests for all sites but one do. The axis along which they do so is far flatter than any of them.
 // The search is slow along it, and a step there that is long for those patients is short for the rest, so no one term shows what is left to go.
@@ -11,6 +15,8 @@ type jointError struct {
 	variance  float64
 	// share is the squared part of the axis that each of its terms has, and patients the squared number whom the error leaves out of balance.
 	share, patients float64
+	// growth is the square of what the error may multiply their curvature by, and with it the part that other terms have on the axis.
+	growth float64
 }
 
 func (cert *certificate) jointErrors() (errors []jointError) {
@@ -34,14 +40,14 @@ func (cert *certificate) jointErrors() (errors []jointError) {
 		}
 		unbalanced := max(0, square(dot(a.direction, score))-cert.noise) + float64(hiddenPart*cert.noise)
 		// An axis of one term is judged as that term.
-		errors = append(errors, jointError{a.direction, square(left) * (1 - share) / unit, share, unbalanced / unit})
+		errors = append(errors, jointError{a.direction, square(left) * (1 - share) / unit, share, unbalanced / unit, portable.Exp(2 * left)})
 	}
 	return errors
 }
 
 // jointVariance returns what those errors give a combination.
 func (cert *certificate) jointVariance(combination []float64) (variance float64) {
-	const leastShare, usualSquare = 0.07, 2
+	const leastShare, usualSquare = 0.07, 4
 	c := &cert.curvature
 	centred := c.centred(combination)
 	for _, e := range cert.joint {
@@ -55,7 +61,7 @@ func (cert *certificate) jointVariance(combination []float64) (variance float64)
 		part := square(dot(centred, e.direction)) + float64(c.noise*onOthers)
 		own := float64(e.variance * part)
 		if part < leastShare*e.share*dot(centred, centred) { // it is none of the axis's terms, so only those patients can move it
-			own = min(own, float64(e.patients*onOthers)*usualSquare/square(cert.length))
+			own = min(float64(own*e.growth), float64(e.patients*onOthers)*usualSquare/square(cert.length))
 		}
 		variance += own
 	}

@@ -51,6 +51,18 @@ func (s manySites) cohort(name, statistic string, truths ...truth) hardCohort {
 	}, slices.Concat(sites, others[statistic]), nil, truths}
 }
 
+// confoundedBySite has a test for each of 30 sites but the first, which has 4.5 times the rate and gives six times as much of a drug that does nothing.
+func confoundedBySite() hardCohort {
+	const sites = 30
+	return hardCohort{"those who pass none of many tests take far more of a drug", "poisson_regression", func(d dice) []float64 {
+		row := make([]float64, sites)
+		row[d.IntN(sites)] = 1
+		isFirst := row[0]
+		return slices.Concat(row[1:], []float64{d.chance(0.12 + 0.61*isFirst)}, d.until(0.2*math.Exp(1.5*isFirst), 365))
+	}, slices.Concat(slices.Repeat(columns(testAs("covariates", "site")), sites-1), columns(drugColumn, numberAs("time", "days", 0, 365), outcomeColumn)),
+		nil, []truth{coefficient(sites, 0, bounded)}}
+}
+
 func TestIntervalsHoldWhereManyTermsTellAFewPatientsApart(t *testing.T) {
 	t.Parallel()
 	const logistic, poisson = "logistic_regression", "poisson_regression"
@@ -67,6 +79,7 @@ func TestIntervalsHoldWhereManyTermsTellAFewPatientsApart(t *testing.T) {
 		{high.cohort("a higher cost shows the first level", poisson, coefficient(1, -2, bounded)), 20_000, 15, 3},
 		{lowAsTests.cohort("those who pass none of many tests have a low rate", poisson, coefficient(1, 0.9, 0)), 20_000, 10, 0.3},
 		{highAsTests.cohort("those who pass none of many tests confound a term", poisson, coefficient(16, 0, bounded)), 20_000, 10, 0.3},
+		{confoundedBySite(), 20_000, 40, 0.1},
 	} {
 		t.Run(m.name, m.check)
 	}
@@ -89,4 +102,18 @@ func TestKnownNoiseCanHideThatManyTestsTellAFewPatientsApart(t *testing.T) {
 		t.Fatalf("%v held: if the bug has gone, take it out of the README's known issues", held)
 	}
 	t.Skipf("KNOWN BUG: below the usual cost, %v of the intervals that are not NULL held", held)
+}
+
+func TestKnownManyTestsCanLeaveATermConfoundedAtALowCost(t *testing.T) {
+	t.Parallel()
+	h, random := confoundedBySite(), rand.New(rand.NewPCG(9, 9))
+	var held share
+	for range 30 {
+		want := h.truths[0]
+		held.count(want.isIn(h.draw(20_000, random).Run(0.03, random, nil).At(want.row, want.column)))
+	}
+	if !(held.value() < 0.85) {
+		t.Fatalf("%v held: if the bug has gone, take it out of the README's known issues", held)
+	}
+	t.Skipf("KNOWN BUG: at a tenth of the usual cost, %v of a confounded drug's intervals held", held)
 }
