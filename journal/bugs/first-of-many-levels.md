@@ -36,7 +36,41 @@ Each term had only a small part on the axis, so none counted as flat.
 
 **Test.** `TestIntervalsHoldWhereManyTermsTellAFewPatientsApart`, whose cases each failed before their fix. The tester's three scripts now pass.
 
+## A drug that stayed confounded
+
+**Found by** a tester of that fix. Of 30 equal sites, given as 29 Booleans, the omitted one had 4.5 times the rate and gave a drug to 73% against 12%. The drug did nothing, and read 1.43 [1.09, 1.90] in a Poisson fit at the usual cost.
+
+**Cause.** The joint axis was found, but too little was allowed along it, in two ways.
+
+- The drug's part on the axis was read where the search had stopped. The omitted site's rate is too low there, and so is its curvature. That part was 0.05, give or take 0.02, and 0.15 at the best fit.
+- The bound from the patients who are out of balance took their squared distance in the drug to be 2 variances, and here it is about 3. The interval's reach was then hardly more than the bias.
+
+**Fix.** For a term that is not one of the axis's own, the error now grows by as much as those patients' curvature may, and the bound takes 4 variances. That figure is a choice, so a stronger confounder can pass it. No estimate moves, and a fit with no joint axis is as it was.
+
+The table gives the drug's intervals that missed, and their median width in the logarithm. Each answer had a new cohort of 20,000.
+
+| Cohort and ρ | Before | Growth alone | Both |
+|---|---|---|---|
+| 29 Booleans, 0.3 | 3 of 100, 0.94 | 1 of 100, 0.94 | 1 of 100, 0.96 |
+| The same, 0.1 | 8 of 30, 0.78 | 6 of 30, 0.78 | 0 of 30, 0.87 |
+| The same with more cohorts | 24 of 100, 0.72 | | 0 of 100, 0.92 |
+| The same, 0.03 | 10 of 30, 0.79 | | 10 of 30, 0.79 |
+| 21 Booleans and 2.7 times the rate, 0.06 | 4 of 40, 0.87 | | 0 of 40, 0.91 |
+| Logistic, 29 Booleans, 0.01 | 6 of 40, 0.70 | | 4 of 40, 0.80 |
+| 29 Booleans and a low first rate, 0.3 | 0 of 20, 0.35 | 0 of 20, 0.35 | 0 of 20, 0.47 |
+| An empty first level of 12, 0.03 | 1 of 30, 0.30 | 1 of 30, 0.30 | 1 of 30, 0.31 |
+| One text of 30 levels, 0.1 | 8 of 100, 0.44 | | 8 of 100, 0.44 |
+| The same, 0.3 | 2 of 60, 0.21 | | 2 of 60, 0.21 |
+
+On a real node, the tester's script missed in 63 of 160 answers over four cohorts, and now in 8 of 160. None is NULL, and the median width rose from about 0.67 to 0.95.
+A node's answers at 0.3 are like those of the table at 0.1. I did not find out why, so the costs at which this fails may be three times higher on a node.
+
+**Test.** The last case of `TestIntervalsHoldWhereManyTermsTellAFewPatientsApart` held in 29 of 40 before.
+
 ## What is left
+
+At 0.03 that drug still misses in a third of the answers, which `TestKnownManyTestsCanLeaveATermConfoundedAtALowCost` shows. The fix changed little there, probably since no axis then counts as joint.
+With the sites as one text, the tester saw 15 of 120 miss over three cohorts. The fix does not change that, and new cohorts gave 10 of 160.
 
 Booleans are not known to exclude each other, so their joint axis has to be found in the noisy entries. It is sometimes read too high, and then counts as seen.
 With 29 of them in a Poisson fit at 0.3 of the usual cost, 3 to 5 of 20 answers missed, and nearly all others were NULL. Under another seed 4 of 40 did, and 54 of the 121 terms that were not NULL held. At the usual cost and three times that, at most 2% missed. At ten times, 1 answer of 18 did, under each of two seeds.

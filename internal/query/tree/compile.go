@@ -46,7 +46,7 @@ type Row struct {
 	Ranges []expr.Range
 	// Partial says that the row covers part of a period, and Occupied that an interval shows its group to have rows.
 	Partial, Occupied bool
-	// Hidden says that noise leaves it open whether the row exists. It adds to the plain sums of groups that have other rows, and nothing else sees it.
+	// Hidden says that noise leaves it open whether the row exists. It adds to plain sums, and nothing else sees it. A group of only such rows is hidden too.
 	Hidden bool
 }
 
