@@ -63,6 +63,7 @@ The table gives the drug's intervals that missed, and their median width in the 
 | The same, 0.3 | 2 of 60, 0.21 | | 2 of 60, 0.21 |
 
 On a real node, the tester's script missed in 63 of 160 answers over four cohorts, and now in 8 of 160. None is NULL, and the median width rose from about 0.67 to 0.95.
+The hard worlds of the manual keep their figures for open intervals and widths.
 A node's answers at 0.3 are like those of the table at 0.1. I did not find out why, so the costs at which this fails may be three times higher on a node.
 
 **Test.** The last case of `TestIntervalsHoldWhereManyTermsTellAFewPatientsApart` held in 29 of 40 before.
