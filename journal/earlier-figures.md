@@ -249,3 +249,31 @@ the caches, scans took up to twice as long. `benchmark_test.go` has each shape's
 |---|---|---|
 | Offered 100 a second: the p99, ms | 274; 313; 346 | 91; 92; 90 |
 | Jobs a second at the peak | 151; 146; 153 | 5,040; 5,054; 5,029 |
+
+## A month of upkeep, in release 0.6.0
+
+    VAULT=1 bench/upkeep
+
+Among 300,000 patients with 1.8 million visits, each of 30 nights has 20 opt-outs, 50 merges and a new table of
+patients. In two runs on a busy machine, all 60 free jobs that don't read that table stayed free, and the 20 that read
+it did not. Counts equalled DuckDB's. A night's merges and opt-outs took 2.6 and 3.2 s at the median.
+
+## Timing as a channel
+
+These are runs of `bench/timing` on one core. The table and the last paragraph are of release 0.4.0, and the runs in lanes of 0.6.0.
+
+| `ONLY` | What is timed | `ROUNDS` | Tests | Largest \|z\| | The least leak that would show |
+|---|---|---|---|---|---|
+| `steps` | The worst queries known, on an empty day, a full tile, an outlying code and a lone cell | 200 | 70 | 2.4 | |
+| `unpaid` | Every reply that costs nothing, for an expression that is slow only with the row | 50 | 7 | 1.4 | 0.5 to 27 ms |
+| `paid` | Five ordinary queries whose filter matches the row | 2,000 | 5 | 2.0 | 33 to 52 µs |
+| `noise` | One count, with each mechanism | 5,000 | 4 | 2.0 | 11 to 21 µs |
+
+`bench/cohort-timing` had 48 cases of 81 pairs, with |z| of at most 2.3. In lanes the worst patient gave |z| of at most
+2.7 with each set of kernels, in [runs](one-patient-in-0.6.0.md#why-the-timing-script-missed-its-planted-leak)
+that each found a planted leak of half a millisecond.
+
+`ONLY=rows` times scans inside a process, and so resolves far less time than a client can. Its check of cohort queries
+floods the caches between a patient's days. Over 28 days, the worst patient takes 367 ± 16 µs of the 553 that
+[a join of pairs](last-trims.md#a-radix-sorts-price) pays for. In six runs they took 63 to 107 µs of the 139
+that [a window](cold-days.md) pays for.

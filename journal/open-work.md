@@ -1,12 +1,18 @@
 # Open work in 0.7.0
 
-This release only fixes bugs, and is not finished. [The README](../README.md#known-issues) lists the open bugs that have a test, [the changelog](../CHANGELOG.md) what users will notice, and [bugs](bugs) each fix.
+This release only fixes bugs. [The README](../README.md#known-issues) lists the open bugs that have a test, [the changelog](../CHANGELOG.md) what users will notice, and [bugs](bugs) each fix.
 The missed figures and older leads in [the aims of 0.6.0](aims-of-0.6.0.md) still stand, unless this page says otherwise.
 
 ## Fixed
 
-Outside testers left 142 scripts that each show a bug of 0.6.0. All 142 said right at 27db6fd4, in one pass. So did 344 of the 355 scripts of earlier bugs.
-Nine of the others say what they said at 0.6.0. `old-days-stay-locked-past-the-horizon` missed steps on the overloaded machine, and then said right twice. `update-during-upgrade-ends-old-nodes` **can no longer run,** since it mixes this release with 0.5.0.
+Outside testers left 142 scripts that each show a bug of 0.6.0. All 142 said right at 5fd70e6c, in one pass. So did 344 of the 355 scripts of earlier bugs. These did not:
+
+| Scripts | Why |
+|---|---|
+| `future-day-exists-only-with-its-patient`, `one-undeclared-code-shows-in-a-free-quote`, `stopped-nights-show-one-patients-visit-days`, `modest-job-is-refused-after-one-advance`, `patient-correction-ignored-without-a-stop` | Known issues, as at 0.6.0 |
+| `typo-without-note`, `retirement-lets-a-year-lack-open-spans`, `spans-bar-restore-after-retirement`, `restore-needs-whole-ledger-in-memory` | They can't run, as at 0.6.0. The first three are refused in their set-up. |
+| `update-during-upgrade-ends-old-nodes` | It mixes this release with 0.5.0. |
+| `old-days-stay-locked-past-the-horizon` | At a load of 300 it stopped at 70.9% unlocked, as it did once before. That was not traced. It then said right twice. |
 
 | Kind | Where its rule is kept |
 |---|---|
@@ -21,14 +27,15 @@ The code for running beside 0.5.0 is deleted, and a new node that meets nodes of
 
 ## Open
 
-**Before the release:** save this release's data for the upgrade tests, run [the check from outside](outside-check-of-0.7.0.md) again, make the manual's pages agree, and time the fixes on many machines.
-On four cores the cohort mix gave 191, 185 and 193 jobs a second at 86ab085a, against 160, 150 and 165 for 0.6.0, in turn. Its median wait was 52 ms against 48, and no checked answer was wrong. Nothing else was timed again.
-
 | Losses, caps, leaks and wrong answers | Why it is open |
 |---|---|
+| **Dozens of Booleans for one text** give fits whose intervals miss up to a third of the time. The text itself misses in 6% to 13%. | [Narrowed twice](bugs/first-of-many-levels.md#what-is-left). The last bound was chosen, not derived, and a node seemed to need three times the cost that the tests do. **No tester has tried it.** |
+| An outer window, or a sum after a join, lacks a hidden group of empty values. | [Mended for plain sums](bugs/outer-sum-lacks-a-hidden-group.md). The rest is **left to try.** |
+| A stored score is trusted as `log_odds`; percentiles that 0.6.0 gave with no noise can be reused. | [Narrowed](bugs/bounded-score-is-trusted-again.md), [twice](bugs/answer-that-lost-digits-is-reused.md). |
+| A table of patients that is handed over can go to another source. | [It needs a new field](bugs/table-goes-to-another-source.md). The manual's steps avoid it. |
 | One patient's rows stop or hold a load. | [Narrowed](holding-one-patient.md). The whole design was argued to give wrong counts with no note, and **was not built.** |
 | Overruns and the time of loads; set bits and shapes | [No reserve can pay](paying-for-overruns.md), by calculation. Overruns are rarer. The last two were not tried. |
-| A token times its trial. | [Narrowed](bugs/token-times-its-trial.md). Replying before the trial is **left to try.** |
+| A token times its trial. | [Narrowed](bugs/token-times-its-trial.md). Replying before the trial needs a new stored state, and is **left to try.** |
 | An `id` that another patient has elsewhere; keys that differ in case | [A note](bugs/id-of-another-patient-has-no-note.md), and [an argument](bugs/keys-that-differ-in-case.md). The numbers still differ from PostgreSQL's. |
 | Float ties, ends beyond `max`, and some empty groups in outer means | [Proofs, and a trial](what-the-planner-assumes.md#what-stays-wrong). Tables of 32 digits were only priced. |
 | A vault that goes back can lose a veto, and pass a cap, if the holder is down too. | **New in this release.** [Narrowed](bugs/faults-of-vetoes.md). Rolling a vault back is outside the promises. |
@@ -40,13 +47,17 @@ On four cores the cohort mix gave 191, 185 and 193 jobs a second at 86ab085a, ag
 **Stops and waits with no fix tried:** a commit's memory is not admitted, stored counters of slices, half a folder, a hung listing at the start, a century of slabs on a small node, open-ended ranges that need every shard, and a rebuilt shard that waits for another (new, with vetoes). [Other waits are argued](waits-that-stay.md).
 250,000 waiting jobs drained in about 290 s in one run on four busy cores, which is too near five minutes to call mended.
 
-**With no test or README line:** a job that is waiting when a second sender first loads counts a shared key twice; 0.6.0's noiseless answers with lost digits can be reused; a hold older than its home's summary waits; the console takes `finishing` for answered, which a veto can undo; the catalog's log is replayed at each start; in a burst, 11 of 299 jobs paid and got 503, though each retry got its answer.
+Also open, each with a test: [a paid job can get 503 in a burst](bugs/paid-job-gets-503.md), and [two requests for one ID can both get 409](bugs/two-requests-both-get-409.md).
+
+**With no test that is expected to fail:** the limits that only the manual states, such as those of an allowance, of an audit and of versioned buckets; a slow listing delays the notice of a lost file beyond 30 s, which **narrows a promise;** a vault of ten seconds a call refuses self-chosen IDs while a shard is down.
+A second reader found no sign that two older bugs were mended: a program that takes 4 s to compile, and intervals near the cost at which a term becomes NULL.
 
 **Not one rule:** a question has [more than one identity](one-identity.md), and the time zone is [applied to tokens](a-connections-meaning.md). Both were argued, and neither was built. 43 types have over 100 methods with those that they embed, up to 233. Release 0.6.0 had 38, up to 207. A test now lets none grow.
 
-**Leads:** steady traffic over a vault with writes of 12 s may starve jobs across shards; a backdated `catalog_version`; `keys` damaged in all three stores; `ration usage` omits lost users; two vouched nodes froze when the third returned; `cluster remove` timed out once beside loads; three stores assume clocks within an hour; on 1 GiB, a `map` of 70,000 entries fills the room for schemas in 13 updates; voiding many charges may be quadratic; `likelyRows` is too high under `protect: day`.
+**Leads:** with 20 holders vetoing over slow links, holds took 43 s on starved cores; one list showed an ID twice; a voided draw may end an earlier answer's reuse; the catalog's hash covers only IDs; a full vault with an allowance skips a listing that would show a rival ID; a backdated `catalog_version`; `keys` damaged in all three stores; `ration usage` omits lost users; two vouched nodes froze when the third returned; `cluster remove` timed out once beside loads; three stores assume clocks within an hour; on 1 GiB, a `map` of 70,000 entries fills the room for schemas in 13 updates; voiding many charges may be quadratic; `likelyRows` is too high under `protect: day`.
 
-**Speed.** [The manual](../docs/performance.md) has the figures, and [this table](where-the-time-goes.md#release-070) what stands in the way. These were missed:
+**Speed.** [The manual](../docs/performance.md) has the figures. Against 0.6.0 the cohort mix gains 15% on four cores and [24% on 50 machines](the-target-in-0.7.0.md#after-the-last-fixes). The standard mix is level, and **a tenth slower just after a load,** which was not traced.
+Of the peers, DuckDB is beaten 4.4 times where the aims are 4.5 and 5, and [this table](where-the-time-goes.md#release-070) has what stands in the way. These were missed:
 
 | Figure | At 90b61994 | Wanted |
 |---|---|---|
@@ -68,33 +79,40 @@ On four cores the cohort mix gave 191, 185 and 193 jobs a second at 86ab085a, ag
 | The vault decides | Rebooted groups serve nothing in its outage. Each binding command waits for one more write. Stores are `behind` for some seconds after a crash. |
 | Erasures suspend paid totals | Jobs pay until a steward chooses. |
 | Trying a folder first; checksums of vocabularies; the delay in lanes | 10% of a first OMOP load; 4% of planning a concept set; 4% of a node's time |
+| Texts of many levels | Their ratios are NULL where noise hides the first level: with 30 levels, all at the usual cost and over half at ten times that. An effect is then two to three times as wide. |
+| Outer sums | With no `IS NOT NULL` on their keys, 1.5 times as wide for one key and 7.6 for five |
+| Competing events | With yearly steps and many of them, the log-rank test has little power. |
+| Uneven vaults | After a slow spell, a silent vault stalls jobs on an allowance for 14 s, not 6. |
 | Room for short jobs | Long jobs get half of a node's window, and a lone burst drains 15% slower. |
 
 ## What the latest testers found
 
-Ten earlier testers found 36 bugs. The latest eight found 33:
+Eighteen earlier testers found 69 bugs. The latest found these:
 
 | Part | Found | Now |
 |---|---|---|
-| A record against the promises | A wrong clock ended a project. | Mended |
-| The clients | Ten, of which four were wrong counts after merges, named feeds or shared IDs | Mended, but one has only a note |
-| The operator's tools | A stale alarm, and a stall of 36 s | Mended |
-| Vetoes | **Five new bugs,** one a passed cap | Four mended or narrowed |
-| Intents and loads | Six, **three of them new:** a wrong count, held nights and refused jobs | Five mended |
-| The planner's fixes | Four, one **a new wrong effect** | Mended, but for rare impossible groups |
-| The vault's fixes | Four, of which none lost data | Mended |
-| Largest inputs, and the fixes of vetoes | A new cut of slow replies | Mended |
+| A record against the promises | No loss, wrong answer or passed cap in 13,808 answers. A list omitted a paid job. | Mended |
+| The operator's tools | A stalled listing delayed the vault's checks. Upgrades under load, six releases' data and each way to install held. | Mended |
+| The core | Four broken time limits over hung disks and slow or full vaults | Mended |
+| The clients | Four wrong answers | Two mended, one narrowed, one open |
+| The console, drivers and statistics | Five, of which **four were wrong statistics in plain use** | Mended, but for Booleans |
+| Those fixes of queries | Three: a cost, and two fixes that were too narrow | Narrowed |
+| Those fixes of the ledger | **Six new bugs,** of which two let an ID pay twice under an allowance | Five mended, and one is a cost |
+FINALROW
 
-**No tester has tried** the fixes in the last five rows, [the hash of the catalog's history](bugs/fork-hides-behind-a-repeated-change.md), the clock of projects, stored allowances of builds, or R's views. Room for merges, sluggish disks, salvage with fees and five small fixes of the vault were only read.
+**Each new tester of the statistics has found wrong intervals,** so more are likely.
+
+**No tester has tried** the last fixes of fits and outer sums, the allowance of rare builds, the status of refused deletions, or ATLAS imports and R's views under faults. The hash of the catalog's history, the clock of projects, the salvage of a forked copy and stalled listings were only read.
 
 ## Tests that were changed
 
-A second reader [restored or confirmed the weakened tests](strict-tests.md), and read all changes up to f053f2ad. These are still **weaker:**
+Second readers [restored or confirmed the weakened tests](strict-tests.md). These are still **weaker:**
 
-- `test/limits` ignores `node_failure` unless it is given `-all`. One bound on Poisson's widths is 0.78, not 0.8.
-- Only long rounds of `test/together` demand three copies of every file. The model of spans runs 16 of 150 steps, and the suite skips scripts that are marked `large`.
+- Without `-all`, `test/limits` misses a `node_failure` that only a flood causes. The console's test no longer has an answer that is `finishing` and then abandoned.
+- Only long rounds of `test/together` demand three copies of every file. The model of spans runs 16 of 150 steps.
+- The suite skips scripts that are marked `large`. Those are the only tests of a check's timeout, and of an intent over a very slow or silent vault.
 - The simulation did not catch a planted mistake in intents, which only their model does.
-- Nobody has read most of the adapted scripts of earlier releases, or most changes to tests after f053f2ad.
+- Nobody has read most of the adapted scripts of earlier releases, or the splits of types in 0.6.0.
 
 ## Failures of the whole suite
 
@@ -119,4 +137,6 @@ A second reader [restored or confirmed the weakened tests](strict-tests.md), and
 | The same | `test/together`: a missing file in its harness | Another cluster's node had deleted a mark that the harness was about to delete. Mended. |
 | The same | `hold-outlasts-30-seconds-with-a-vault` could not run. | Since intents, its jobs' IDs were claimed first, and its leader stepped down before any hold. It now binds them. |
 | 86ab085a | `bench/peer-postgres` | Outside scripts that ran beside it had taken its port. |
-| The same, stopped before its races and planted bugs had ended | `TestAJobAcrossShardsRunsOverAVaultWhoseWritesTakeTwelveSeconds` | [A new bug](bugs/faults-of-intents.md#a-slow-vault-kept-two-shards-writing). Mended, and no tester has tried that. |
+| The same, stopped before its races and planted bugs had ended | `TestAJobAcrossShardsRunsOverAVaultWhoseWritesTakeTwelveSeconds` | [A new bug](bugs/faults-of-intents.md#a-slow-vault-kept-two-shards-writing). Mended. |
+| e5bbedae, on another machine, after it had passed here | `TestLateDisksYieldToARestartedCatalogWhichRepeatsTheirRevocation` | [A race lost a revocation](bugs/forked-copy-is-salvaged-against-itself.md). Mended. |
+| The same | `TestEveryStoreKeepsTheContract` | [MinIO closes a connection after a 412](bugs/write-fails-after-a-lost-swap.md). Mended. |

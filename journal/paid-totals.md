@@ -59,5 +59,5 @@ An answer that is still being computed is [checked by the leader](bugs/unfinishe
 
 ## What was measured
 
-[`bench/upkeep`](../docs/performance.md#a-month-of-upkeep) names 0.7% of the patients in 30 nights, and no job that leaves the table of patients alone had to pay. At that rate the first totals end on the 43rd night.
+[`bench/upkeep`](earlier-figures.md#a-month-of-upkeep-in-release-060) names 0.7% of the patients in 30 nights, and no job that leaves the table of patients alone had to pay. At that rate the first totals end on the 43rd night.
 A day doesn't buy an ended shared table again until its next load, as before.
