@@ -49,7 +49,7 @@ The code for running beside 0.5.0 is deleted, and a new node that meets nodes of
 
 Also open, each with a test: [a paid job can get 503 in a burst](bugs/paid-job-gets-503.md), and [two requests for one ID can both get 409](bugs/two-requests-both-get-409.md).
 
-**With no test that is expected to fail:** the limits that only the manual states, such as those of an allowance, of an audit and of versioned buckets; a slow listing delays the notice of a lost file beyond 30 s, which **narrows a promise;** a vault of ten seconds a call refuses self-chosen IDs while a shard is down.
+**With no test that is expected to fail:** the limits that only the manual states, such as those of an allowance, of an audit and of versioned buckets; a slow listing delays the notice of a lost file beyond 30 s, which **narrows a promise.**
 A second reader found no sign that two older bugs were mended: a program that takes 4 s to compile, and intervals near the cost at which a term becomes NULL.
 
 **Not one rule:** a question has [more than one identity](one-identity.md), and the time zone is [applied to tokens](a-connections-meaning.md). Both were argued, and neither was built. 43 types have over 100 methods with those that they embed, up to 233. Release 0.6.0 had 38, up to 207. A test now lets none grow.
@@ -98,7 +98,7 @@ Eighteen earlier testers found 69 bugs. The latest found these:
 | The console, drivers and statistics | Five, of which **four were wrong statistics in plain use** | Mended, but for Booleans |
 | Those fixes of queries | Three: a cost, and two fixes that were too narrow | Narrowed |
 | Those fixes of the ledger | **Six new bugs,** of which two let an ID pay twice under an allowance | Five mended, and one is a cost |
-FINALROW
+| The last record, and those last fixes | One more way for an ID to pay twice under an allowance, and a slow vault that still refuses most self-chosen IDs while a shard is down | The first is mended, and the second is open. |
 
 **Each new tester of the statistics has found wrong intervals,** so more are likely.
 

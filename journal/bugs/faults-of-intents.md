@@ -49,6 +49,13 @@
 
 **Cost.** With an allowance, a self-chosen ID waits for up to three seconds as an outage begins. While the vault refuses only writes, it does so each time on a node that leads no group.
 
+## What those fixes left
+
+**Found by** the last tester of the promises.
+
+- A node that had lost its own way took that outage's age for the age of its peers' failures, so a blip still let **one ID pay twice.** While a shard is down, the peers must now fail for a second too, which each self-chosen ID then waits in an outage. The script is `blip-lets-an-id-pay-twice-at-a-node-that-lost-the-vault.py`.
+- **Open:** one try at a time is too few. With calls of 4 s and a shard down, a node answered 16 of 60 self-chosen IDs in five minutes. Trying all of them crowded out retries in a silent outage. A check that lengthens after its own timeouts would tell the two apart, but notices a recovery later, and was not tried.
+
 ## A refused try hid a paid job from the list
 
 **Found by** a tester of the promises. The fix in the table's third row had caused it.

@@ -35,7 +35,10 @@ func (n *node) intentFiles(ctx context.Context, shard int, limit time.Duration) 
 		// Only failures that last are an outage, which an allowance excuses. A node that leads no group finds out here that the vault is full.
 		hasAllowance, failed := n.catalog.View().Vault.Allowance != catalog.NoAllowance, &vaultOutage{since: time.Now()}
 		for ; err != nil && hasAllowance && ctx.Err() == nil; reply, err = call.makeAnyWay(ctx, n, shard) {
-			if known := cmp.Or(n.vault.outage.Load(), n.vault.unwritable.Load(), failed); max(time.Since(known.since), time.Since(failed.since)) > shipping.SilentAfter {
+			own, failing := cmp.Or(n.vault.outage.Load(), n.vault.unwritable.Load(), failed), time.Since(failed.since)
+			// The node's own outage says nothing of its peers' failures. A caller in a hurry has every shard in reach, or a bound ID.
+			peersAreOut := failing > shipping.OutageAfter || limit < shipping.SilentAfter
+			if peersAreOut && max(time.Since(own.since), failing) > shipping.SilentAfter {
 				return reply, errors.Join(client.ErrVaultIsOut, err)
 			}
 			_ = admission.Sleep(ctx, retryIntentAfter) // the next try then fails too
