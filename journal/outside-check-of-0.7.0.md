@@ -58,6 +58,23 @@ The longest hold was seen for 16 s. The longest wait of a job that fitted was 27
   A later list in that round showed the ID twice, probably for a refused request's claim whose home was down.
 - The first tester, at 2a3c9f8f, found that [one wrong clock ended a project](bugs/wrong-clock-ends-a-project.md), and saw a hold of 44 s. Neither came back.
 
+## The last check
+
+A third tester repeated all four rounds at 5fd70e6c, with new seeds. **No rule broke.**
+
+| Round and seed | Answers | Identical retries | Known cases of IDs |
+|---|---|---|---|
+| `none`, 759677 | 1,363 | 3,006 | 3 that no request got |
+| `unlocked`, 651615 | 2,539 | 6,745 | None |
+| `fraction`, 695615 | 1,612 | 3,906 | 6 that no request got, and 7 that two got |
+| `bench/outside`, 21 | 2,080 | 6,883 | Not counted |
+
+The longest hold was seen for 11 s, and the longest wait of a job that fitted was 82 s. But `none` had a gap of 87 s between two readings of holds.
+The rules caught every doctored record but one of `unlocked`, which was no fraud: it forgot a load that no job had followed. It now forgets an earlier one, and is caught. No rule changed.
+
+Scripts aimed at that commit found [two more faults of intents](bugs/faults-of-intents.md#what-those-fixes-left). The ID that paid twice did so in two runs of two, and in neither of two at 889ca744. The rounds were not repeated there.
+The other fault is open, and 5fd70e6c caused it: that commit answered 16 of 60 jobs in 305 s, and the one before it all in 72 s, in one full run each. The timing of votes was only read.
+
 ## Rules that were loosened
 
 | The rule let pass | Verdict |

@@ -381,7 +381,10 @@ def frauds(record: Record) -> Iterator[tuple[Callable[[Record], Cases], str, lis
     yield wrong_access, "a withdrawal ignored", edited(lambda e: e.get("stream") == "access", allowed=False)
     yield held_wrongly, "a held load lost", edited(lambda e: e["event"] == "kept", now=[])
     for stream in ("north", "payer"):
-        loads = record.streams[stream][1:]
+        # Forgetting a load is no fraud if no job came after it, as when an outage lasts to the end.
+        newest = max(record.sent(job) for job in record.answers)
+        loads = [load for load in record.streams[stream] if load["time"] < newest]
+        loads = loads[1:] or loads
         lost = [event for event in events if not any(event is load for load in loads)]
         yield wrong_value, f"rows of {stream} that nobody loaded", lost
     yield wrong_value, "an old schema", [event for event in events if event.get("stream") != "schema"]
