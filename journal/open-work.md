@@ -5,13 +5,14 @@ The missed figures and older leads in [the aims of 0.6.0](aims-of-0.6.0.md) stil
 
 ## Fixed
 
-Outside testers left 142 scripts that each show a bug of 0.6.0. All 142 said right at 5fd70e6c, in one pass. So did 344 of the 355 scripts of earlier bugs. These did not:
+Outside testers left 142 scripts that each show a bug of 0.6.0. All 142 said right at 5fd70e6c, in one pass. So did 343 of the 355 scripts of earlier bugs. These did not:
 
 | Scripts | Why |
 |---|---|
 | `future-day-exists-only-with-its-patient`, `one-undeclared-code-shows-in-a-free-quote`, `stopped-nights-show-one-patients-visit-days`, `modest-job-is-refused-after-one-advance`, `patient-correction-ignored-without-a-stop` | Known issues, as at 0.6.0 |
 | `typo-without-note`, `retirement-lets-a-year-lack-open-spans`, `spans-bar-restore-after-retirement`, `restore-needs-whole-ledger-in-memory` | They can't run, as at 0.6.0. The first three are refused in their set-up. |
 | `update-during-upgrade-ends-old-nodes` | It mixes this release with 0.5.0. |
+| `small-append-to-large-days-times-out` | At a load of 300 its last count had no answer in time. Alone it said right. |
 | `old-days-stay-locked-past-the-horizon` | At a load of 300 it stopped at 70.9% unlocked, as it did once before. That was not traced. It then said right twice. |
 
 | Kind | Where its rule is kept |
@@ -49,7 +50,7 @@ The code for running beside 0.5.0 is deleted, and a new node that meets nodes of
 
 Also open, each with a test: [a paid job can get 503 in a burst](bugs/paid-job-gets-503.md), and [two requests for one ID can both get 409](bugs/two-requests-both-get-409.md).
 
-**With no test that is expected to fail:** the limits that only the manual states, such as those of an allowance, of an audit and of versioned buckets; a slow listing delays the notice of a lost file beyond 30 s, which **narrows a promise.**
+**With no test that is expected to fail:** the limits that only the manual states, such as those of an allowance, of an audit and of versioned buckets; a slow listing delays the notice of a lost file beyond 30 s, which **narrows a promise;** with vault calls of 4 s and a shard down, a node takes only about 30 self-chosen IDs a minute, where 0.6.0 had no such limit.
 A second reader found no sign that two older bugs were mended: a program that takes 4 s to compile, and intervals near the cost at which a term becomes NULL.
 
 **Not one rule:** a question has [more than one identity](one-identity.md), and the time zone is [applied to tokens](a-connections-meaning.md). Both were argued, and neither was built. 43 types have over 100 methods with those that they embed, up to 233. Release 0.6.0 had 38, up to 207. A test now lets none grow.
@@ -98,11 +99,11 @@ Eighteen earlier testers found 69 bugs. The latest found these:
 | The console, drivers and statistics | Five, of which **four were wrong statistics in plain use** | Mended, but for Booleans |
 | Those fixes of queries | Three: a cost, and two fixes that were too narrow | Narrowed |
 | Those fixes of the ledger | **Six new bugs,** of which two let an ID pay twice under an allowance | Five mended, and one is a cost |
-| The last record, and those last fixes | One more way for an ID to pay twice under an allowance, and a slow vault that still refuses most self-chosen IDs while a shard is down | The first is mended, and the second is open. |
+| The last record, at 5fd70e6c, and those last fixes | No broken rule in 7,594 answers. One more way for an ID to pay twice under an allowance, and too few self-chosen IDs over a slow vault. | The first is mended, and the second narrowed. |
 
 **Each new tester of the statistics has found wrong intervals,** so more are likely.
 
-**No tester has tried** the last fixes of fits and outer sums, the allowance of rare builds, the status of refused deletions, or ATLAS imports and R's views under faults. The hash of the catalog's history, the clock of projects, the salvage of a forked copy and stalled listings were only read.
+**No tester has tried** the last fixes of fits and outer sums, eight tries of a slow vault, the allowance of rare builds, the status of refused deletions, or ATLAS imports and R's views under faults. The hash of the catalog's history, the clock of projects, the salvage of a forked copy and stalled listings were only read.
 
 ## Tests that were changed
 

@@ -30,7 +30,7 @@
 
 **Fix.** With no allowance, a vault whose check only timed out is still tried, for 20 s. A vault of ten seconds a call will still fail this way.
 
-**Cost.** While the vault is silent and a shard is down, one self-chosen ID at a time gets its 503 after up to 20 s, and not at once. In any silent outage one can wait 2 s more for its 202.
+**Cost.** While the vault is silent and a shard is down, a few self-chosen IDs at a time get their 503 after up to 20 s, and not at once. In any silent outage they can wait 2 s more for its 202.
 
 **Test.** `slow-vault-refuses-own-ids-while-a-shard-is-down.py`, which the suite runs only with `-large`.
 
@@ -54,7 +54,8 @@
 **Found by** the last tester of the promises.
 
 - A node that had lost its own way took that outage's age for the age of its peers' failures, so a blip still let **one ID pay twice.** While a shard is down, the peers must now fail for a second too, which each self-chosen ID then waits in an outage. The script is `blip-lets-an-id-pay-twice-at-a-node-that-lost-the-vault.py`.
-- **Open:** one try at a time is too few. With calls of 4 s and a shard down, a node answered 16 of 60 self-chosen IDs in five minutes. Trying all of them crowded out retries in a silent outage. A check that lengthens after its own timeouts would tell the two apart, but notices a recovery later, and was not tried.
+- One try at a time was too few. With calls of 4 s and a shard down, a node answered 16 of 60 self-chosen IDs in five minutes. With eight at a time, all 60 took under 170 s, and retries in a silent outage still get their answers. The script is `slow-vault-runs-own-ids-one-at-a-time.py`.
+  So such a node still takes **only about 30 a minute.** A check that lengthens after its own timeouts would tell a slow vault from a silent one, but notices a recovery later, and was not tried.
 
 ## A refused try hid a paid job from the list
 

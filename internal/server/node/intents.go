@@ -17,7 +17,11 @@ import (
 // sweepInterval is the pause between two sweeps of intents. One that finds any costs each shard a write to the vault.
 const sweepInterval = 20 * time.Second
 
-const retryIntentAfter = 250 * time.Millisecond
+const (
+	retryIntentAfter = 250 * time.Millisecond
+	// mostTryingAnyway leaves most of a user's places free for retries of answered jobs.
+	mostTryingAnyway = 8
+)
 
 // filesInReach fail at once in an outage.
 func (l *vaultLink) filesInReach(ctx context.Context) shipping.Files {
@@ -56,10 +60,12 @@ func (c fileCall) makeAnyWay(ctx context.Context, n *node, shard int) (fileReply
 			reply, err = c.makeThrough(ctx, n.transport, peer)
 		}
 	}
-	// The vault may only be slower than a check, and no job runs without it. If it is silent, only one request need wait to find out.
-	if err != nil && errors.Is(outage, context.DeadlineExceeded) && view.Vault.Allowance == catalog.NoAllowance && n.vault.tryingAnyway.TryLock() {
-		defer n.vault.tryingAnyway.Unlock()
-		return c.makeOn(restore.Files(ctx, n.vault))
+	// The vault may only be slower than a check, and no job runs without it. If it is silent, only a few requests need wait to find out.
+	if err != nil && errors.Is(outage, context.DeadlineExceeded) && view.Vault.Allowance == catalog.NoAllowance {
+		defer n.vault.tryingAnyway.Add(-1)
+		if n.vault.tryingAnyway.Add(1) <= mostTryingAnyway {
+			return c.makeOn(restore.Files(ctx, n.vault))
+		}
 	}
 	return reply, err
 }

@@ -112,7 +112,7 @@ type vaultLink struct {
 	reached      atomic.Bool                 // by the last check, or there was no vault to reach
 	lastCheck    time.Duration               // how long the last that passed took; only watchVault uses it
 	slowCheck    shipping.SlowCall           // likewise
-	tryingAnyway sync.Mutex                  // held by the one intent that is sent in spite of an outage
+	tryingAnyway atomic.Int32                // counts the intents that are being sent in spite of an outage
 	// unwritable is set while the vault can be read, and refuses this node's writes.
 	unwritable atomic.Pointer[vaultOutage]
 	route      atomic.Pointer[vaultRoute]

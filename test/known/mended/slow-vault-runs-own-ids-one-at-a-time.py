@@ -1,7 +1,7 @@
-"""Over a vault that takes 4 s a call, while another shard is down, a node runs one self-chosen ID in 16 s.
+"""Over a vault that takes 4 s a call, while another shard is down, a node ran one self-chosen ID in 16 s.
 
-Sixty jobs that fit a sound shard are sent to one node at once, and again after each 503. Most wait for over
-five minutes, since only one call at a time tries a vault whose check timed out. In the control the IDs are
+Sixty jobs that fit a sound shard are sent to one node at once, and again after each 503. Most waited for
+five minutes, since only one call at a time tried a vault whose check timed out. In the control the IDs are
 bound.
 """
 
